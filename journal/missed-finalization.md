@@ -20,8 +20,8 @@ Both still connect to the leader, so status names them and asks for their upgrad
 The map alone made it worse for managers. In a trial, a manager of 0.2.1 won the election, logged `cannot load the pool` every 5 s, and kept the leadership:
 the pool had no manager, and no status to say why. The leader of a finalized pool therefore also raises the `format_version` of the leader record, which 0.2.1 checks before it runs for election.
 
-That record follows the map by one renewal, 400 ms. The same gap follows the first election in a new pool, and the restore of a backup from before the finalization.
-A manager of 0.2.1 that is elected within it must be stopped or upgraded. Its log has the cause.
+At first that record followed the map by one renewal, 400 ms. It is now raised in the map's transaction at the latest, also in a new pool (`Finalization.*`).
+The gap remains after the restore of a backup from before the finalization, until an upgraded manager leads. A manager of 0.2.1 that is elected within it must be stopped or upgraded. Its log has the cause.
 
 A wrong guess: that an old server would never reach the leader, so that the finalization would have to leave a note in its `down_reason`. It does reach it, and the note was removed.
 

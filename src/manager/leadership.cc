@@ -131,7 +131,10 @@ void Leadership::run_for_first_election() {
 void Leadership::run_for_election(MetadataTransaction transaction) {
   timer_.cancel();
   pb::LeaderRecord record = record_;
-  record.set_format_version(std::max(record_.format_version(), kCatalogFormatVersion));
+  // The first election creates a pool, which is finalized.
+  record.set_format_version(record_revision_ == 0
+                                ? kMaxCatalogFormatVersion
+                                : std::max(record_.format_version(), kCatalogFormatVersion));
   record.set_name(name_);
   record.set_api_url(api_url_);
   record.set_epoch(record_.epoch() + 1);

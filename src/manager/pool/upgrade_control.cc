@@ -18,7 +18,7 @@ UpgradeControl::UpgradeControl(EventLoop& loop, Leadership& leadership, PoolMoni
   if (pool.get_map().pool_version() == 0) {
     store_timer_.start_soon();
   }
-  exclude_previous_release();
+  exclude_previous_release(pool.get_map().pool_version());
 }
 
 uint32_t UpgradeControl::get_pool_version() const {
@@ -27,20 +27,19 @@ uint32_t UpgradeControl::get_pool_version() const {
 }
 
 void UpgradeControl::raise_pool_version(uint32_t version, Callback<void(Result<>)> on_done) {
+  // The leader record is part of the map's transaction, so it cannot follow the map.
+  exclude_previous_release(version);
   pool_.change_map(
       [version](const pb::ClusterMap& map) -> Result<pb::ClusterMap> {
         pb::ClusterMap next = advance_epoch(map);
         flowdisk::raise_pool_version(next, version);
         return next;
       },
-      [this, on_done = std::move(on_done)](Result<> result) mutable {
-        exclude_previous_release();
-        on_done(std::move(result));
-      });
+      std::move(on_done));
 }
 
-void UpgradeControl::exclude_previous_release() {
-  if (is_finalized()) {
+void UpgradeControl::exclude_previous_release(uint32_t pool_version) {
+  if (pool_version >= kCurrentPoolVersion) {
     leadership_.raise_format_version();
   }
 }

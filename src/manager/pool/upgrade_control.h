@@ -21,7 +21,7 @@ class UpgradeControl {
  private:
   void store_initial_version();
   /// A manager of 0.2.1 would win an election, and then fail to load a finalized map.
-  void exclude_previous_release();
+  void exclude_previous_release(uint32_t pool_version);
 
   Leadership& leadership_;
   PoolMonitor& pool_;

@@ -17,4 +17,7 @@ Found by a test of the fix of [ADMIN-4](ADMIN-4-hook-key.md) (model-labelled).
 attach its disk (C13). That command changes nothing outside host-1 before the hook's request, and the request is a function of host-1's files. So whoever has those files can send
 the same request to a pool in the same state, and the manager accepts both or neither. A fix needs an admin's command for each start on another host, which C13 excludes.
 
+Two more designs were considered for 0.3.0, and fail for the same reason. A secret that rotates at each start lives in the domain's XML on the last host, so a start elsewhere needs someone to copy it,
+which is the admin's command again. A grant that expires refuses the operator's `virsh start` on the former host just as it refuses the intruder. The hole closes only where an orchestrator attaches the disks, with `libvirt_hook = false`.
+
 The source's status does not name the destination, so a former host can also take the place of the destination at the start of a real migration. That migration then fails, and names the host.

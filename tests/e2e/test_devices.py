@@ -4,7 +4,8 @@ import hashlib
 import os
 import struct
 
-from local_cluster import wait_until
+import pytest
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, run_program, wait_until
 from stored_pool import StoredPool
 from verified_workload import verify_contents, write_random_contents
 
@@ -85,3 +86,49 @@ def test_server_with_a_damaged_log_changes_nothing_until_it_is_wiped(start_clust
     cluster.control("start", "server-0")
     cluster.wait_until_ready()
     verify_contents(uri, contents)
+
+
+def list_capacities(cluster):
+    return [server["capacity_bytes"] for server in cluster.run_json("server", "list")]
+
+
+def test_enlarged_devices_take_more_data_and_can_return_to_the_release(start_cluster):
+    cluster = start_cluster(program=RELEASED_PROGRAM, **SMALL_CLUSTER)
+    small_contents = write_random_contents(cluster.create_attached_disk("small"), 8 << 20)
+    cluster.control("down")
+    cluster.program = FLOWDISK
+    for server in cluster.list_node_names("server"):
+        os.truncate(get_device_path(cluster, server), 256 << 20)
+    cluster.control("up")
+    wait_until(lambda: min(list_capacities(cluster)) > 128 << 20, "the larger capacities")
+    # Two copies of this exceed the former size of all devices.
+    large_contents = write_random_contents(cluster.create_attached_disk("large"), 100 << 20)
+    cluster.control("down")
+    cluster.program = RELEASED_PROGRAM
+    cluster.control("up")
+    verify_contents(cluster.attach_disk("small"), small_contents)
+    verify_contents(cluster.attach_disk("large"), large_contents)
+
+
+@pytest.mark.parametrize(
+    "option,size,message",
+    [
+        ("--sector-size=16384", 64 << 20, "has a logical block size of 16384 bytes"),
+        ("--read-only", 64 << 20, "is read-only"),
+        ("--sector-size=512", 0, "has a size of 0 bytes"),
+    ],
+)
+def test_unusable_block_device_is_refused_with_its_property(start_cluster, option, size, message):
+    cluster = start_cluster(**SMALL_CLUSTER)
+    cluster.control("stop", "server-0")
+    path = get_device_path(cluster, "server-0")
+    image_path = path.rename(path.with_name("image"))
+    os.truncate(image_path, size)
+    result = run_program("losetup", "--find", "--show", option, image_path, check=False)
+    if result.returncode != 0:
+        pytest.skip(f"losetup {option} failed: {result.stderr}")
+    path.symlink_to(result.stdout.strip())
+    try:
+        assert message in run_server(cluster, "server-0")
+    finally:
+        run_program("losetup", "--detach", result.stdout.strip())

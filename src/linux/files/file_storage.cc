@@ -9,6 +9,7 @@
 #include <deque>
 
 #include "base/lifetime.h"
+#include "linux/files/device_geometry.h"
 #include "linux/files/file_operations.h"
 #include "linux/loop/ring.h"
 
@@ -185,10 +186,10 @@ Result<std::unique_ptr<Storage>> open_file_storage(LinuxLoop& loop, const std::s
   if (const Result<> locked = lock_file(*file, path); !locked) {
     return std::unexpected(locked.error());
   }
-  off_t size = lseek(file->get(), 0, SEEK_END);
-  if (size < 0) {
-    return make_system_error(errno, "cannot read the size of", path);
-  }
+  const Result<DeviceGeometry> geometry = read_device_geometry(*file, path);
+  FLOWDISK_RETURN_IF_ERROR(geometry);
+  FLOWDISK_RETURN_IF_ERROR(check_device_geometry(*geometry, path));
+  uint64_t size = geometry->size_bytes;
   if (size == 0) {
     size = creation_bytes;
     if (ftruncate(file->get(), size) != 0 || fsync(file->get()) != 0) {

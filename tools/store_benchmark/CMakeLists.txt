@@ -1,2 +1,2 @@
-add_executable(flowdisk-store-benchmark main.cc)
+add_executable(flowdisk-store-benchmark discarding_storage.cc main.cc)
 target_link_libraries(flowdisk-store-benchmark PRIVATE flowdisk_store flowdisk_linux)

@@ -8,6 +8,7 @@ struct StorageCounters {
   uint64_t read_bytes = 0;
   uint64_t written_bytes = 0;
   uint64_t operation_count = 0;
+  uint64_t read_count = 0;
 };
 
 /// Counts the operations on `storage`, which outlives it.
@@ -24,6 +25,7 @@ class CountingStorage final : public Storage {
 
   void read(uint64_t offset, Buffer destination, CompletionCallback on_done) override {
     ++counters_.operation_count;
+    ++counters_.read_count;
     counters_.read_bytes += destination.size();
     storage_.read(offset, std::move(destination), std::move(on_done));
   }

@@ -11,7 +11,9 @@
 #include "config/failure.h"
 #include "linux/files/file_storage.h"
 #include "store/block_store.h"
+#include "store/format.h"
 #include "store_benchmark/counting_storage.h"
+#include "store_benchmark/discarding_storage.h"
 
 namespace flowdisk {
 namespace {
@@ -20,6 +22,7 @@ constexpr uint64_t kDiskCount = 32;
 constexpr uint64_t kGroupCount = 64;
 constexpr uint64_t kStripeBytes = 256 * kKiB;
 constexpr int kRestartCount = 3;
+constexpr size_t kMaxLatencyCount = 4 << 20;
 constexpr Session kSession{1, 1, 1};
 
 struct Options {
@@ -32,13 +35,25 @@ struct Options {
   double skew = 1;
   double warmup_passes = 2;
   double measured_passes = 1;
+  uint64_t cache_bytes = 0;
+  bool keeps_first_format = false;
+  bool is_sequential = false;
+  bool fills_sequentially = false;
+  bool discards_data = false;
 };
 
 double get_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 
-uint64_t get_heap_bytes() {
+struct HeapSize {
+  double used_bytes = 0;
+  /// With the free chunks that the allocator keeps.
+  double total_bytes = 0;
+};
+
+HeapSize get_heap_size() {
   const struct mallinfo2 heap = mallinfo2();
-  return heap.arena + heap.hblkhd;
+  return {static_cast<double>(heap.uordblks + heap.hblkhd),
+          static_cast<double>(heap.arena + heap.hblkhd)};
 }
 
 class Benchmark {
@@ -46,26 +61,34 @@ class Benchmark {
   explicit Benchmark(Options options)
       : options_(std::move(options)),
         loop_(get_or_throw(create_linux_loop())),
-        file_(get_or_throw(open_file_storage(*loop_, options_.path, options_.storage_bytes))),
+        file_(options_.discards_data
+                  ? std::make_unique<DiscardingStorage>(*loop_, options_.storage_bytes)
+                  : get_or_throw(open_file_storage(*loop_, options_.path, options_.storage_bytes))),
         storage_(*file_) {
     std::filesystem::remove(options_.path);
+    latencies_.reserve(kMaxLatencyCount);
   }
 
   void run() {
     open_store();
     fill_store();
     const auto overwrite = [this](Task on_done) { put_block(choose_block(), std::move(on_done)); };
-    const uint64_t measured_count = options_.measured_passes * sequences_.size();
-    run_phase("warm-up", options_.warmup_passes * sequences_.size(), Options().depth, overwrite);
+    const uint64_t measured_count = options_.measured_passes * block_count_;
+    run_phase("warm-up", options_.warmup_passes * block_count_, Options().depth, overwrite);
     run_phase("overwrite", measured_count, options_.depth, overwrite);
+    print_memory();
     storage_.drop_next_superblock_write([this] { remaining_count_ = 0; });
     run_phase("to checkpoint", UINT64_MAX, Options().depth, overwrite);
     for (int count = 0; count < kRestartCount; ++count) {
       restart_store();
     }
-    run_phase("read", measured_count, options_.depth, [this](Task on_done) {
-      verify_block(random_() % sequences_.size(), std::move(on_done));
-    });
+    for (const char* name : {"first read", "read"}) {
+      run_phase(name, measured_count, options_.depth, [this](Task on_done) {
+        verify_block(options_.is_sequential ? choose_block() : random_() % block_count_,
+                     std::move(on_done));
+      });
+    }
+    print_memory();
   }
 
  private:
@@ -85,7 +108,10 @@ class Benchmark {
   }
 
   uint64_t choose_block() {
-    return std::pow(std::uniform_real_distribution()(random_), options_.skew) * sequences_.size();
+    if (options_.is_sequential) {
+      return next_block_++ % block_count_;
+    }
+    return std::pow(std::uniform_real_distribution()(random_), options_.skew) * block_count_;
   }
 
   void open_store() {
@@ -94,8 +120,12 @@ class Benchmark {
         {.on_failure = [](const Error& error) { throw std::runtime_error(error.message); }},
         [this](Result<std::unique_ptr<BlockStore>> store) {
           store_ = get_or_throw(std::move(store));
+          if (!options_.keeps_first_format) {
+            store_->permit_migration();
+          }
           loop_->stop();
-        });
+        },
+        {.index = {.cache_bytes = options_.cache_bytes}});
     loop_->run();
   }
 
@@ -103,22 +133,46 @@ class Benchmark {
     const uint64_t data_bytes =
         options_.data_bytes > 0 ? options_.data_bytes
                                 : options_.fill_share * store_->get_space_usage().capacity_bytes;
-    sequences_.resize(std::max<uint64_t>(1, data_bytes / options_.block_bytes));
-    std::vector<uint64_t> blocks(sequences_.size());
-    std::iota(blocks.begin(), blocks.end(), 0);
-    std::ranges::shuffle(blocks, random_);
-    latencies_.reserve(blocks.size());
-    const uint64_t heap_bytes = get_heap_bytes();
-    run_phase("fill", blocks.size(), Options().depth,
-              [&](Task on_done) { put_block(blocks[remaining_count_], std::move(on_done)); });
-    const double index_bytes = get_heap_bytes() - heap_bytes;
+    const uint64_t fragment_blocks = kMaxFragmentBytes / options_.block_bytes;
+    block_count_ = store::round_up(std::max<uint64_t>(1, data_bytes / options_.block_bytes),
+                                   kDiskCount * fragment_blocks);
+    sequences_.resize(options_.discards_data ? 0 : block_count_);
+    initial_heap_ = get_heap_size();
+    if (options_.fills_sequentially) {
+      request_bytes_ = kMaxFragmentBytes;
+      uint64_t fragment = 0;
+      run_phase("fill", block_count_ / fragment_blocks, Options().depth, [&](Task on_done) {
+        const uint64_t first_block =
+            fragment / kDiskCount * kDiskCount * fragment_blocks + fragment % kDiskCount;
+        ++fragment;
+        put_block(first_block, std::move(on_done));
+      });
+      request_bytes_ = options_.block_bytes;
+    } else {
+      std::vector<uint32_t> blocks(block_count_);
+      std::iota(blocks.begin(), blocks.end(), 0);
+      std::ranges::shuffle(blocks, random_);
+      run_phase("fill", blocks.size(), Options().depth,
+                [&](Task on_done) { put_block(blocks[remaining_count_], std::move(on_done)); });
+    }
     const SpaceUsage usage = store_->get_space_usage();
     fmt::print("stored        {:.2f} GiB: {:.1f}% of the capacity, {:.1f}% of the file\n",
-               static_cast<double>(data_bytes) / kGiB,
-               100.0 * usage.used_bytes / usage.capacity_bytes,
+               static_cast<double>(data_bytes) / kGiB, 100 * usage.get_used_share(),
                100.0 * data_bytes / options_.storage_bytes);
-    fmt::print("heap growth   {:.1f} bytes per block, {:.2f} GiB per TiB\n",
-               index_bytes / blocks.size(), index_bytes / data_bytes * kTiB / kGiB);
+    print_memory();
+  }
+
+  void print_memory() const {
+    const HeapSize heap = get_heap_size();
+    const IndexStatus index = store_->get_index_status();
+    fmt::print(
+        "memory        {:.1f} MiB in a heap of {:.1f}, {:.1f} of them cache; {} entries, {:.1f} "
+        "MiB "
+        "in {} runs\n",
+        (heap.used_bytes - initial_heap_.used_bytes) / kMiB,
+        (heap.total_bytes - initial_heap_.used_bytes) / kMiB,
+        static_cast<double>(index.cached_bytes) / kMiB, index.entry_count,
+        static_cast<double>(index.device_bytes) / kMiB, index.run_count);
   }
 
   void restart_store() {
@@ -126,40 +180,65 @@ class Benchmark {
     step_count_ = 0;
     // A new process has to fault in the memory of its index.
     malloc_trim(0);
-    const uint64_t read_bytes = storage_.get_counters().read_bytes;
+    const StorageCounters before = storage_.get_counters();
     const Time start = std::chrono::steady_clock::now();
     const double cpu_start = get_cpu_seconds();
     open_store();
-    fmt::print("restart       {:.2f} s, CPU {:.2f} s, {} MiB read\n",
+    fmt::print("restart       {:.2f} s, CPU {:.2f} s, {} MiB in {} reads\n",
                to_seconds(std::chrono::steady_clock::now() - start), get_cpu_seconds() - cpu_start,
-               (storage_.get_counters().read_bytes - read_bytes) / kMiB);
+               (storage_.get_counters().read_bytes - before.read_bytes) / kMiB,
+               storage_.get_counters().read_count - before.read_count);
   }
 
-  /// Every sector of a block starts with the sequence of its last write.
-  void put_block(uint64_t block, Task on_done) {
-    const auto [group, disk, range] = get_address(block);
-    const uint64_t sequence = sequences_[block] = ++last_sequence_;
-    const Buffer data = Buffer::allocate_zeroed(range.length);
-    for (uint64_t offset = 0; offset < range.length; offset += kSectorBytes) {
-      std::memcpy(data.data() + offset, &sequence, sizeof(sequence));
+  /// Runs `task` with a pin of `address`, as a server does.
+  template <typename Function>
+  void run_pinned(const Address& address, Function task) {
+    const KeyRange range = create_key_range(address.group, address.disk, address.range);
+    if (const std::optional<RangePin> pin = store_->try_pin_range(range, 1)) {
+      return task();
     }
-    store_->advance_watermark(disk, {kSession, sequence + 1 - pending_count_});
-    store_->put(group, {disk, range, {kSession, sequence}, ExtentKind::kData, true}, data);
-    store_->wait_until_durable(std::move(on_done));
+    store_->load_range(range, 1, [task = std::move(task)](Result<RangePin> result) mutable {
+      const RangePin pin = get_or_throw(std::move(result));
+      task();
+    });
+  }
+
+  /// Every sector of a write starts with its sequence. It has `request_bytes_` from `block` on.
+  void put_block(uint64_t block, Task on_done) {
+    Address address = get_address(block);
+    address.range.length = request_bytes_;
+    run_pinned(address, [this, block, address, on_done = std::move(on_done)]() mutable {
+      const auto [group, disk, range] = address;
+      const uint64_t sequence = ++last_sequence_;
+      Buffer data = zeros_.slice(0, range.length);
+      if (!options_.discards_data) {
+        data = Buffer::allocate_zeroed(range.length);
+        for (uint64_t offset = 0; offset < range.length; offset += kSectorBytes) {
+          std::memcpy(data.data() + offset, &sequence, sizeof(sequence));
+          sequences_[block + offset / options_.block_bytes * kDiskCount] = sequence;
+        }
+      }
+      store_->advance_watermark(disk,
+                                {kSession, sequence - std::min(sequence, pending_count_ - 1)});
+      store_->put(group, {disk, range, {kSession, sequence}, ExtentKind::kData, true}, data);
+      store_->wait_until_durable(std::move(on_done));
+    });
   }
 
   void verify_block(uint64_t block, Task on_done) {
-    const auto [group, disk, range] = get_address(block);
-    store_->read(group, disk, range,
-                 [this, block, on_done = std::move(on_done)](Result<Buffer> result) mutable {
-                   const Buffer data = get_or_throw(std::move(result));
-                   FLOWDISK_CHECK(data.size() == options_.block_bytes);
-                   for (uint64_t offset = 0; offset < data.size(); offset += kSectorBytes) {
-                     FLOWDISK_CHECK(std::memcmp(data.data() + offset, &sequences_[block],
-                                                sizeof(uint64_t)) == 0);
-                   }
-                   on_done();
-                 });
+    const Address address = get_address(block);
+    run_pinned(address, [this, block, address, on_done = std::move(on_done)]() mutable {
+      store_->read(address.group, address.disk, address.range,
+                   [this, block, on_done = std::move(on_done)](Result<Buffer> result) mutable {
+                     const Buffer data = get_or_throw(std::move(result));
+                     const uint32_t expected = options_.discards_data ? 0 : sequences_[block];
+                     FLOWDISK_CHECK(data.size() == options_.block_bytes);
+                     for (uint64_t offset = 0; offset < data.size(); offset += kSectorBytes) {
+                       FLOWDISK_CHECK(store::load_value<uint32_t>(data.span(), offset) == expected);
+                     }
+                     on_done();
+                   });
+    });
   }
 
   void run_phase(std::string_view name, uint64_t request_count, uint64_t depth,
@@ -171,6 +250,7 @@ class Benchmark {
     depth_ = depth;
     start_request_ = std::move(start_request);
     latencies_.clear();
+    completed_count_ = 0;
     const StorageCounters before = storage_.get_counters();
     const double cpu_start = get_cpu_seconds();
     const Time start = std::chrono::steady_clock::now();
@@ -179,15 +259,16 @@ class Benchmark {
     const double seconds = to_seconds(std::chrono::steady_clock::now() - start);
     const double cpu_seconds = get_cpu_seconds() - cpu_start;
     const StorageCounters& after = storage_.get_counters();
-    const double count = latencies_.size();
-    const double request_bytes = count * options_.block_bytes;
+    const double count = completed_count_;
+    const double request_bytes = count * request_bytes_;
     std::ranges::sort(latencies_);
     fmt::print(
-        "{:13} {:7.0f} IOPS, CPU {:5.2f} us, p50 {:5} us, p99 {:5} us, device operations {:.2f}, "
-        "amplification: write {:.2f}, read {:.2f}\n",
+        "{:13} {:7.0f} IOPS, CPU {:5.2f} us, p50 {:5} us, p99 {:5} us, device operations {:.2f} "
+        "({:.3f} reads), amplification: write {:.2f}, read {:.2f}\n",
         name, count / seconds, 1e6 * cpu_seconds / count, latencies_[latencies_.size() / 2] / 1us,
         latencies_[latencies_.size() * 99 / 100] / 1us,
         (after.operation_count - before.operation_count) / count,
+        (after.read_count - before.read_count) / count,
         (after.written_bytes - before.written_bytes) / request_bytes,
         (after.read_bytes - before.read_bytes) / request_bytes);
   }
@@ -198,7 +279,9 @@ class Benchmark {
       --remaining_count_;
       ++pending_count_;
       start_request_([this, start = loop_->now()] {
-        latencies_.push_back(loop_->now() - start);
+        if (completed_count_++ < kMaxLatencyCount) {
+          latencies_.push_back(loop_->now() - start);
+        }
         if (--pending_count_ == 0 && remaining_count_ == 0) {
           loop_->stop();
         }
@@ -228,8 +311,14 @@ class Benchmark {
   CountingStorage storage_;
   std::unique_ptr<BlockStore> store_;
   std::mt19937_64 random_{std::random_device()()};
-  /// The sequence of each block's last write.
-  std::vector<uint64_t> sequences_;
+  uint64_t block_count_ = 0;
+  uint64_t next_block_ = 0;
+  /// The low bits of the sequence of each block's last write. Empty if the data is discarded.
+  std::vector<uint32_t> sequences_;
+  const Buffer zeros_ = Buffer::allocate_zeroed(kMaxFragmentBytes);
+  /// Without the store.
+  HeapSize initial_heap_;
+  uint64_t request_bytes_ = options_.block_bytes;
   uint64_t last_sequence_ = 0;
   int step_count_ = 0;
 
@@ -238,6 +327,7 @@ class Benchmark {
   uint64_t depth_ = 0;
   uint64_t remaining_count_ = 0;
   uint64_t pending_count_ = 0;
+  uint64_t completed_count_ = 0;
   std::vector<Duration> latencies_;
 };
 
@@ -267,7 +357,16 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--passes", options.measured_passes,
                  "Measured requests, in multiples of the live data")
       ->check(CLI::Range(0.0, 1000.0));
+  app.add_option("--cache", options.cache_bytes, "Memory for the index; 0 selects the default")
+      ->transform(as_size);
+  app.add_flag("--first-format", options.keeps_first_format, "Keep the whole index in memory");
+  app.add_flag("--sequential", options.is_sequential, "Overwrite and read the blocks in order");
+  app.add_flag("--sequential-fill", options.fills_sequentially,
+               "Fill in order, in writes of 64 KiB");
+  app.add_flag("--discard-data", options.discards_data,
+               "Use a device in memory that keeps only the index and the end of the log");
   CLI11_PARSE(app, argument_count, arguments);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   Benchmark(options).run();
   return 0;
 }

@@ -38,7 +38,7 @@ A pin is a copy of the resolved entries, and not a reference to cached pages. It
 
 ## Results
 
-`docs/performance.md` has the current figures. Against 6332a21, on an idle machine, at 80% of the capacity on tmpfs, three alternating runs:
+These figures are for b3f019b. Against 6332a21, on an idle machine, at 80% of the capacity on tmpfs, three alternating runs:
 
 | CPU per request, us | 6332a21 | Format 2, cached | Index 20 times the cache |
 | --- | --- | --- | --- |
@@ -76,7 +76,7 @@ Searching the encoded page would make a miss cheaper still, and would nearly dou
 
 ## Left open
 
-- A full drive of 7.68 TB is not measured. Its fill was ended from outside after 65 minutes, at 328 million extents, and its overwrites after 700,000.
+- A full drive of 7.68 TB is not measured. Its fill was stopped after 65 minutes, at 328 million extents, and its overwrites after 700,000.
 - The heap had 127 MiB with its free chunks after three restarts and ten million cold reads in one process, with a cache of 64 MiB. The nodes' unequal sizes are the likely cause.
 - The memory for each (group, disk) pair and the manifest grow with the number of disks. A freeze encodes all of them in one step.
 - The start of a migration passes over the whole memtable once, without yielding.

@@ -61,3 +61,21 @@ Six devices of 4,000 units/s, twelve reserved disks and a storm of 24 others. No
 The last case has half the reservations, because a miss costs as much as the request. Admission does not foresee that: the probes measure
 the bare device, and the capacity falls only once due misses saturate it. Reserved disks whose index is far larger than the cache can
 therefore be admitted at up to twice what the devices deliver.
+
+## On the server of 0.2.1
+
+The sections above describe b3f019b. The later server has more readers of the index, and it must keep its behavior in format 1. The charging of misses
+is not ported yet: a load takes the time of its job, but no units.
+
+**Pins of format 1 are unbounded.** A bounded pin has to count its extents, which doubles the work of a scan and splits a trim into jobs. An unbounded one is a reference count.
+But the migration copies each pinned range, which would be a whole group for each running synchronization. So pins become bounded once the migration is permitted, and it waits for the older ones.
+
+| Reader | With pins |
+| --- | --- |
+| `adds_extents`, which looked one sector beyond a write | A wider pin would defeat the filters, and whether it is needed is known only after the load. The store now counts the entries that the range splits. An aligned overwrite inside a longer write adds no entry, and now passes as a replacement. |
+| the version floor of the tombstone merge, which scanned a whole disk in a group | Each partition stores a version that none of its tombstones exceeds. It does not fall when a tombstone is overwritten, which only merges less. |
+| the sweep, which went back one extent between batches | It starts at the last extent of the previous batch. If that pin reaches no further, because the next leaf is not cached, it starts at the previous end. |
+| offers after a rollback, the redundancy check, the end of disputes | `check_pinned_parts` walks their ranges. An offer checks the group epoch again for each part. |
+| the planner's synchronous question whether a dispute is open | "Open" while the index is read. That only delays a map change, or gives a merge arbiters that it soon releases. |
+
+Seeds from 1,000,000,000 on run format 2. 60% of them have `SlowIndexStore`, and 80% a cache of 1 to 64 KiB.

@@ -1,5 +1,6 @@
 #include "server/storage_server.h"
 
+#include "placement/pool_version.h"
 #include "server/membership/store_opener.h"
 #include "server/server_services.h"
 
@@ -18,7 +19,7 @@ class StagedStorageServer final : public StorageServer {
         config_(std::move(config)),
         on_fatal_error_(std::move(on_fatal_error)) {
     FLOWDISK_CHECK(config_.read_lease <= kReadLease);
-    opener_.emplace(loop, storage, metadata, config_.name,
+    opener_.emplace(loop, storage, metadata, config_.name, config_.index_options,
                     StoreOpener::Callbacks{
                         .create_observer = [this] { return create_observer(); },
                         .on_open = std::bind_front(&StagedStorageServer::handle_store, this)});
@@ -53,7 +54,7 @@ class StagedStorageServer final : public StorageServer {
       fail(store.error());
       return;
     }
-    store_ = std::move(*store);
+    store_ = config_.wrap_store ? config_.wrap_store(loop_, std::move(*store)) : std::move(*store);
     update_store_limits();
     device_ = create_device_queue(loop_, *store_, config_.device_model);
     device_->set_model_speed(model_speed_);
@@ -89,6 +90,9 @@ class StagedStorageServer final : public StorageServer {
   void handle_map(bool has_server_changed) {
     blank_store_link_.reset();
     device_->set_maintenance_paused(!maps_->has_joined());
+    if (config_.migrates_store && maps_->has_joined() && is_upgrade_finalized(maps_->get_map())) {
+      store_->permit_migration();
+    }
     if (services_) {
       services_->handle_map(has_server_changed);
     } else {

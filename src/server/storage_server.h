@@ -36,6 +36,13 @@ struct ServerConfig {
   std::string device_warning;
   /// Refuses new data early enough that the pool can rebuild after the loss of any one machine.
   bool has_rebuild_reserve = true;
+  /// Migrates the store to format 2 once the pool's upgrade is finalized. That bounds the index's
+  /// memory and the time of a start. It is off because a write then costs more CPU time, and
+  /// admission ignores cache misses. Only tests turn it on (journal/index-on-the-device.md).
+  bool migrates_store = false;
+  IndexOptions index_options;
+  /// For tests: replaces the opened store with a wrapper of it.
+  std::function<std::unique_ptr<BlockStore>(EventLoop&, std::unique_ptr<BlockStore>)> wrap_store;
   /// Called every second, because an operator may change the process's limits.
   std::function<StoreLimits()> get_store_limits = [] { return StoreLimits(); };
   /// Returns the cumulative time in which the event loop did not wait for events.

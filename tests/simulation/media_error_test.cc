@@ -113,9 +113,11 @@ class DelayedMediaError : public testing::Test {
     cluster->run_for(2s);
     SimDevice& device = cluster->get_server(0).device;
     device.get_options().media_error_delay = 7s;
-    device.set_unreadable(list_stored_sectors(device).front().device_offset);
+    unreadable_offset = list_stored_sectors(device).front().device_offset;
+    device.set_unreadable(unreadable_offset);
   }
 
+  uint64_t unreadable_offset = 0;
   std::optional<SimCluster> cluster;
   SimDisk* cold_disk = nullptr;
 };
@@ -146,6 +148,48 @@ TEST_F(DelayedMediaError, MovesTheReadToTheOtherCopyInAPoolOfTwoServers) {
     ASSERT_LT(to_seconds(request.completed - request.issued), 5);
   }
 }
+
+/// The parameter tells whether the server with the unreadable block leaves the group.
+class DelayedErrorOfALastCopy : public DelayedMediaError, public testing::WithParamInterface<bool> {
+ protected:
+  /// The rebuild copies the block as lost.
+  void SetUp() override {
+    start_cluster(GetParam() ? 4 : 2);
+    get_device().get_options().media_error_delay = 1s;
+    cluster->get_server(1).crash();
+    cluster->get_server(1).device.wipe();
+    cluster->run_for(3s);
+    cluster->get_server(1).start();
+    ASSERT_TRUE(cluster->wait_until_replicated());
+    if (GetParam()) {
+      ASSERT_EQ(cluster->call_api("POST", "/v1/servers/server-0/drain").status / 100, 2);
+      ASSERT_TRUE(cluster->wait_until(
+          [&] { return find_member(cluster->get_map().groups(0), 0) == nullptr; }));
+    }
+    cluster->run_for(10s);
+    ASSERT_GT(get_device().get_counters().failed_read_count, 0U);
+  }
+
+  SimDevice& get_device() { return cluster->get_server(0).device; }
+};
+
+TEST_P(DelayedErrorOfALastCopy, FailsNoReadOnceItHasEnded) {
+  get_device().set_unreadable(unreadable_offset, false);
+  EXPECT_TRUE(cold_disk->read_range(kBlock, 2s));
+}
+
+TEST_P(DelayedErrorOfALastCopy, FailsAReadWithinSecondsAndEvictsNoServerWhileItLasts) {
+  const Epoch epoch = cluster->get_map().epoch();
+  get_device().get_options().media_error_delay = 3s;
+  for (int count = 0; count < 5; ++count) {
+    cold_disk->get_client().submit_request(check::RequestType::kRead, kBlock);
+    ASSERT_TRUE(cluster->wait_until([&] { return cold_disk->get_client().is_idle(); }, 10s));
+    EXPECT_NE(cold_disk->get_record().requests.back().outcome, check::Outcome::kSuccess);
+  }
+  EXPECT_EQ(cluster->get_map().epoch(), epoch);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsDrained, DelayedErrorOfALastCopy, testing::Bool());
 
 TEST(DamagedLog, IsKeptWhileItMayBeTheLastCopy) {
   SingleGroupCluster cluster;

@@ -24,6 +24,12 @@ INSTANTIATE_TEST_SUITE_P(Migrations, SlowSeeds,
                          testing::Range(kFirstMigrationSeed,
                                         kFirstMigrationSeed + 3 * kSeedsPerTest, kSeedsPerTest));
 
+INSTANTIATE_TEST_SUITE_P(SecondFormat, SlowSeeds,
+                         testing::Range(kFirstIndexSeed, kFirstIndexSeed + 2 * kSeedsPerTest,
+                                        kSeedsPerTest));
+
+TEST(Seeds, PassInTheSecondFormat) { expect_seeds_pass(kFirstIndexSeed, 8); }
+
 TEST(Seeds, Pass) { expect_seeds_pass(1, 20); }
 
 TEST(Seeds, PassWithMigrations) { expect_seeds_pass(kFirstMigrationSeed, 5); }

@@ -141,13 +141,13 @@ void MapReplica::drop_copies_from_before_losses() {
     const pb::Group& group = map_->groups(index);
     if (group.accepted_loss_epoch() > saved_epoch_ &&
         !needs_stored_writes(group, own_id_, delayed_label_end_epoch_) &&
-        has_extents(store_, index)) {
+        store_.has_extents(index)) {
       spdlog::warn(
           "dropping a copy of group {} from before the data loss that was accepted in epoch {}",
           index, group.accepted_loss_epoch());
       store_.drop_group(index);
     } else if (has_missed_removal && !relies_on_copy(group, own_id_, delayed_label_end_epoch_) &&
-               has_extents(store_, index)) {
+               store_.has_extents(index)) {
       spdlog::warn("dropping an unused copy of group {} from before the removal of a server",
                    index);
       store_.drop_group(index);

@@ -20,16 +20,18 @@ constexpr Duration kTruncationDelay = 10s;
 }  // namespace
 
 StoreOpener::StoreOpener(EventLoop& loop, Storage& storage, MetadataStore& metadata,
-                         std::string server_name, Callbacks callbacks)
+                         std::string server_name, IndexOptions index_options, Callbacks callbacks)
     : loop_(loop),
       storage_(storage),
       metadata_(metadata),
       server_name_(std::move(server_name)),
+      index_options_(index_options),
       callbacks_(std::move(callbacks)) {
   read_map();
 }
 
 void StoreOpener::read_map() {
+  damaged_store_.reset();
   metadata_.read({.start_key = std::string(kMapKey)},
                  lifetime_.guard([this](const Result<std::vector<MetadataEntry>>& entries) {
                    pool_map_.reset();
@@ -57,11 +59,12 @@ void StoreOpener::open_store() {
   };
   open_block_store(
       loop_, storage_, callbacks_.create_observer(),
-      lifetime_.guard(std::bind_front(&StoreOpener::handle_store, this)),
+      lifetime_.guard(std::bind_front(&StoreOpener::salvage_index, this)),
       {.check_store = guard(check_store),
        .damage_code = ErrorCode::kUnavailable,
        .permit_truncation = guard(std::bind_front(&StoreOpener::permit_truncation, this)),
-       .defers_writes = true});
+       .defers_writes = true,
+       .index = index_options_});
 }
 
 Result<> StoreOpener::permit_truncation(const Error& damage, bool may_be_acknowledged) {
@@ -103,6 +106,21 @@ void StoreOpener::mark_store_outdated(ServerId server) {
   metadata_.commit({.conditions = {map_condition_},
                     .mutations = {{std::string(kMapKey), next.SerializeAsString()}}},
                    [](const Result<int64_t>&) {});
+}
+
+void StoreOpener::salvage_index(Result<std::unique_ptr<BlockStore>> store) {
+  if (!store || !(*store)->has_index_damage()) {
+    return handle_store(std::move(store));
+  }
+  damaged_store_ = std::move(*store);
+  damaged_store_->salvage_index(
+      [this](const Error& damage) {
+        return permit_truncation(damage, /*may_be_acknowledged=*/true);
+      },
+      [this](const Result<>& result) {
+        result ? handle_store(std::move(damaged_store_))
+               : handle_store(std::unexpected(result.error()));
+      });
 }
 
 void StoreOpener::handle_store(Result<std::unique_ptr<BlockStore>> store) {

@@ -25,7 +25,7 @@ class StoreOpener {
   };
 
   StoreOpener(EventLoop& loop, Storage& storage, MetadataStore& metadata, std::string server_name,
-              Callbacks callbacks);
+              IndexOptions index_options, Callbacks callbacks);
 
  private:
   void read_map();
@@ -33,13 +33,17 @@ class StoreOpener {
   /// A store that may lose an acknowledged commit must first cease to count as a copy.
   Result<> permit_truncation(const Error& damage, bool may_be_acknowledged);
   void mark_store_outdated(ServerId server);
+  void salvage_index(Result<std::unique_ptr<BlockStore>> store);
   void handle_store(Result<std::unique_ptr<BlockStore>> store);
 
   EventLoop& loop_;
   Storage& storage_;
   MetadataStore& metadata_;
   const std::string server_name_;
+  const IndexOptions index_options_;
   Callbacks callbacks_;
+  /// During a salvage, and until the next attempt after a failed one.
+  std::unique_ptr<BlockStore> damaged_store_;
   /// As of the start of the current attempt.
   std::optional<pb::ClusterMap> pool_map_;
   MetadataTransaction::Condition map_condition_;

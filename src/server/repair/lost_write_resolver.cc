@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 
 namespace flowdisk {
@@ -68,6 +69,19 @@ LostWriteResolver::LostWriteResolver(const ServerContext& context, PeerLinks& li
       lost_writes_(std::move(lost_writes)),
       on_done_(std::move(on_done)) {
   query_timer_.start_soon();
+}
+
+void LostWriteResolver::load_lost_write() {
+  const Extent& lost = lost_writes_.front();
+  pin_range(context_, {.job_class = JobClass::kRebuild}, lifetime_.get_token(),
+            create_pin_request({holder_.group, lost.disk, lost.range}),
+            [this](Result<RangePin> pin) {
+              if (!pin) {
+                return finish_part(false);
+              }
+              pin_ = std::move(*pin);
+              query_servers();
+            });
 }
 
 void LostWriteResolver::query_servers() {
@@ -229,6 +243,7 @@ void LostWriteResolver::finish_part(bool is_resolved) {
   if (is_resolved && !lost_writes_.empty()) {
     query_timer_.start_soon();
   } else {
+    pin_ = {};
     std::exchange(on_done_, nullptr)(is_resolved);
   }
 }

@@ -29,6 +29,7 @@ class LostWriteResolver {
                     Callback<void(bool)> on_done);
 
  private:
+  void load_lost_write();
   void query_servers();
   void handle_reply(size_t stack_index, const pb::SyncReply& reply);
   /// Reduces `stacks_` to the first part of the lost write in which no version starts or ends.
@@ -55,9 +56,11 @@ class LostWriteResolver {
   /// This server's is the first.
   std::vector<VersionStack> stacks_;
   std::vector<Holding> holdings_;
+  /// Of the first lost write.
+  RangePin pin_;
   ByteRange part_;
   std::unique_ptr<RangeCopier> copier_;
-  Timer query_timer_{context_.loop, [this] { query_servers(); }};
+  Timer query_timer_{context_.loop, [this] { load_lost_write(); }};
   Lifetime lifetime_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 #include "server/sync/range_copier.h"
 
@@ -27,8 +28,26 @@ void RedundancyCheck::scan_page() {
 
 void RedundancyCheck::handle_page(const pb::SyncReply& reply) {
   const ExtentKey page_end = decode_key(reply.end());
-  if (reply.status() == pb::SyncReply::UNAVAILABLE || page_end <= page_start_ || is_outdated() ||
-      std::ranges::any_of(reply.extents(), std::bind_front(&RedundancyCheck::may_repair, this))) {
+  if (reply.status() == pb::SyncReply::UNAVAILABLE || page_end <= page_start_) {
+    return finish_page(page_end, false);
+  }
+  std::vector<Extent> lost_extents;
+  std::vector<StoredRange> ranges;
+  for (const pb::Extent& message : reply.extents()) {
+    if (const Extent extent = decode_extent(message);
+        extent.kind == ExtentKind::kLost && is_valid_extent(message)) {
+      lost_extents.push_back(extent);
+      ranges.push_back({group_, extent.disk, extent.range});
+    }
+  }
+  check_pinned_parts(
+      context_, {.job_class = JobClass::kRebalance}, lifetime_.get_token(), std::move(ranges),
+      [this, lost_extents](size_t index, ByteRange) { return !may_repair(lost_extents[index]); },
+      std::bind_front(&RedundancyCheck::finish_page, this, page_end));
+}
+
+void RedundancyCheck::finish_page(ExtentKey page_end, bool is_redundant) {
+  if (!is_redundant || is_outdated()) {
     return std::exchange(on_done_, nullptr)(false);
   }
   page_start_ = page_end;
@@ -42,15 +61,12 @@ void RedundancyCheck::handle_page(const pb::SyncReply& reply) {
   scan_page();
 }
 
-bool RedundancyCheck::may_repair(const pb::Extent& message) const {
-  const Extent lost = decode_extent(message);
-  return lost.kind == ExtentKind::kLost && is_valid_extent(message) &&
-         std::ranges::any_of(
-             list_versions(context_.store, group_, lost.disk, lost.range),
-             [&](const Extent& local) {
-               return local.version == lost.version &&
-                      (local.kind != ExtentKind::kLost || local.has_unreadable_block);
-             });
+bool RedundancyCheck::may_repair(const Extent& lost) const {
+  return std::ranges::any_of(
+      list_versions(context_.store, group_, lost.disk, lost.range), [&](const Extent& local) {
+        return local.version == lost.version &&
+               (local.kind != ExtentKind::kLost || local.has_unreadable_block);
+      });
 }
 
 }  // namespace flowdisk

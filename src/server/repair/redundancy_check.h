@@ -22,7 +22,9 @@ class RedundancyCheck {
   const pb::Group& get_group() const { return context_.maps.get_map().groups(group_); }
   void scan_page();
   void handle_page(const pb::SyncReply& reply);
-  bool may_repair(const pb::Extent& message) const;
+  void finish_page(ExtentKey page_end, bool is_redundant);
+  /// Pinned.
+  bool may_repair(const Extent& lost) const;
 
   const ServerContext context_;
   PeerLinks& links_;

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "placement/striping.h"
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 
 namespace flowdisk {
@@ -137,6 +138,7 @@ bool RepairQueue::add_awaited_range(GroupId group, DiskId disk, ByteRange range)
       const Repair& repair = add_chunk(chunk, kAwaited);
       // An older version may replace a torn one.
       is_repairable &= lost.is_torn || !repair.silent_servers.empty() ||
+                       repair.has_unconfirmed_error ||
                        std::ranges::none_of(repair.unrepaired_extents, is_same_loss);
     }
   }
@@ -175,13 +177,20 @@ void RepairQueue::start_rounds() {
       std::vector<ServerId> sources = list_sources(context_.maps, chunk.group);
       std::ranges::reverse(sources);
       repairs_.at(chunk).round = std::make_unique<Round>(Round{.sources = std::move(sources)});
-      continue_round(chunk);
+      pin_range(context_, {.job_class = JobClass::kRebuild}, lifetime_.get_token(),
+                create_pin_request(chunk), [this, chunk](const Result<RangePin>& pin) {
+                  if (pin) {
+                    repairs_.at(chunk).round->pin = *pin;
+                    continue_round(chunk);
+                  }
+                });
     }
   }
 }
 
 void RepairQueue::continue_round(const StoredRange& chunk) {
-  Round& round = *repairs_.at(chunk).round;
+  const Repair& repair = repairs_.at(chunk);
+  Round& round = *repair.round;
   if (round.extents.empty() && !round.sources.empty()) {
     round.source = round.sources.back();
     round.sources.pop_back();
@@ -192,13 +201,15 @@ void RepairQueue::continue_round(const StoredRange& chunk) {
   }
   const Extent lost = round.extents.back();
   round.extents.pop_back();
-  round.copier = std::make_unique<RangeCopier>(context_, links_,
-                                               CopySource{.group = chunk.group,
-                                                          .server = round.source,
-                                                          .is_urgent = true,
-                                                          .is_repair = true,
-                                                          .version = lost.version},
-                                               is_intact_copy);
+  round.copier =
+      std::make_unique<RangeCopier>(context_, links_,
+                                    CopySource{.group = chunk.group,
+                                               .server = round.source,
+                                               .is_urgent = true,
+                                               .is_repair = true,
+                                               .version = lost.version,
+                                               .is_awaited = repair.priority == kAwaited},
+                                    is_intact_copy);
   round.copier->copy_range(chunk.disk, lost.range,
                            std::bind_front(&RepairQueue::handle_copy, this, chunk, lost));
 }
@@ -211,6 +222,7 @@ void RepairQueue::handle_copy(const StoredRange& chunk, const Extent& lost, Copy
     round.silent_servers.push_back(round.source);
     round.extents.clear();
   } else if (result == CopyResult::kCorrupt) {
+    round.has_unconfirmed_error |= round.copier->has_unconfirmed_error();
     for (const ByteRange range : round.copier->get_intact_ranges()) {
       round.extents.push_back({lost.disk, range, lost.version});
     }
@@ -222,7 +234,9 @@ void RepairQueue::finish_round(const StoredRange& chunk) {
   Repair& repair = repairs_.at(chunk);
   --running_counts_[repair.priority];
   start_timer_.start_soon();
-  repair.silent_servers = std::move(std::exchange(repair.round, nullptr)->silent_servers);
+  const std::unique_ptr<Round> round = std::exchange(repair.round, nullptr);
+  repair.silent_servers = std::move(round->silent_servers);
+  repair.has_unconfirmed_error = round->has_unconfirmed_error;
   repair.unrepaired_extents = list_lost_extents(context_.store, chunk);
   if (repair.unrepaired_extents.empty()) {
     repairs_.erase(chunk);

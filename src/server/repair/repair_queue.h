@@ -22,8 +22,8 @@ class RepairQueue {
 
   /// Schedules the repair of the lost parts of `range`.
   void add_range(GroupId group, DiskId disk, ByteRange range);
-  /// Like `add_range`, ahead of the ranges for which no client waits. Returns false if every server
-  /// has answered that it cannot supply one of its sectors.
+  /// Pinned. Like `add_range`, ahead of the ranges for which no client waits. Returns false if
+  /// every server has answered that it cannot supply one of its sectors.
   bool add_awaited_range(GroupId group, DiskId disk, ByteRange range);
   uint64_t get_repaired_count() const { return repaired_count_; }
   /// Of this server's own groups, as of at most a second ago.
@@ -38,6 +38,8 @@ class RepairQueue {
     std::vector<Extent> extents;
     ServerId source = 0;
     std::vector<ServerId> silent_servers;
+    bool has_unconfirmed_error = false;
+    RangePin pin;
     std::unique_ptr<RangeCopier> copier;
   };
   struct Repair {
@@ -49,6 +51,8 @@ class RepairQueue {
     /// What the latest round has left lost, and the servers that did not answer in it.
     std::vector<Extent> unrepaired_extents;
     std::vector<ServerId> silent_servers;
+    /// A source has answered from a remembered media error, which may have ended.
+    bool has_unconfirmed_error = false;
   };
 
   Repair& add_chunk(const StoredRange& chunk, Priority priority);
@@ -70,6 +74,7 @@ class RepairQueue {
   UnrepairedList unrepaired_data_;
   Timer start_timer_{context_.loop, [this] { start_rounds(); }};
   Timer collect_timer_{context_.loop, [this] { collect_lost_ranges(); }};
+  Lifetime lifetime_;
 };
 
 }  // namespace flowdisk

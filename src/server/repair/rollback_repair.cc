@@ -58,23 +58,18 @@ RollbackRepair::RollbackRepair(const ServerContext& context, PeerLinks& links)
   context.rollbacks.handle_offer = std::bind_front(&RollbackRepair::handle_offer, this);
 }
 
-bool RollbackRepair::handle_offer(ServerId sender, const pb::ScanRequest& request) {
-  const GroupId group = request.group().group();
-  bool lacks_extent = false;
-  for (const pb::Extent& message : request.offered_extents()) {
-    const Extent offered = decode_extent(message);
-    if (is_valid_extent(message) && !context_.access.is_deleted(offered.disk) &&
-        check_extent(group, offered)) {
-      lacks_extent = true;
-      start_copy({.group = group,
-                  .group_epoch = request.group().epoch(),
-                  .server = sender,
-                  .is_urgent = true,
-                  .version = offered.version},
-                 offered);
-    }
+bool RollbackRepair::handle_offer(ServerId sender, const pb::GroupEpoch& group,
+                                  const Extent& offered) {
+  if (context_.access.is_deleted(offered.disk) || !check_extent(group.group(), offered)) {
+    return false;
   }
-  return lacks_extent;
+  start_copy({.group = group.group(),
+              .group_epoch = group.epoch(),
+              .server = sender,
+              .is_urgent = true,
+              .version = offered.version},
+             offered);
+  return true;
 }
 
 bool RollbackRepair::check_extent(GroupId group, const Extent& offered) {

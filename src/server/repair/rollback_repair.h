@@ -30,9 +30,9 @@ class RollbackRepair {
   RollbackRepair(const ServerContext& context, PeerLinks& links);
 
  private:
-  /// Starts to copy the offered extents of `request` from `sender`. Returns true if the store lacks
-  /// one of them, and the sender must repeat the offer.
-  bool handle_offer(ServerId sender, const pb::ScanRequest& request);
+  /// Pinned. Starts to copy `offered` from `sender`. Returns true if the store lacks a part of it,
+  /// and the sender must repeat the offer.
+  bool handle_offer(ServerId sender, const pb::GroupEpoch& group, const Extent& offered);
   /// Returns true if the store lacks a part of `offered`.
   bool check_extent(GroupId group, const Extent& offered);
   void start_copy(const CopySource& source, const Extent& offered);

@@ -5,6 +5,7 @@
 
 #include "protocol/session_codec.h"
 #include "protocol/write_replay.h"
+#include "server/device/index_access.h"
 #include "server/repair/rollback_repair.h"
 #include "server/requests/extent_merge.h"
 
@@ -31,7 +32,7 @@ Result<> validate_write(const Extent& write, Session session) {
   return {};
 }
 
-/// Returns false if the store has no room.
+/// Pinned. Returns false if the store has no room.
 bool apply_write(const ServerContext& context, GroupId group, const Extent& write) {
   const pb::Member& member = *context.maps.find_own_member(group);
   // As for the original request, only such a member may omit a tombstone over zeros.
@@ -52,7 +53,7 @@ bool apply_write(const ServerContext& context, GroupId group, const Extent& writ
       });
 }
 
-pb::OpenReply::Status apply_replay(const ServerContext& context, const std::string& host_name,
+pb::OpenReply::Status check_replay(const ServerContext& context, const std::string& host_name,
                                    const pb::OpenRequest& request) {
   const IoStatus status =
       context.access.check_session(request.disk(), decode_session(request.session()), host_name);
@@ -60,14 +61,36 @@ pb::OpenReply::Status apply_replay(const ServerContext& context, const std::stri
     return pb::OpenReply::FENCED;
   }
   const pb::WriteReplay& replay = request.replay();
-  const bool is_applied =
-      status == IoStatus::kOk && context.maps.find_own_member(replay.group()) != nullptr &&
-      context.maps.get_map().groups(static_cast<int>(replay.group())).epoch() ==
-          replay.group_epoch() &&
-      std::ranges::all_of(replay.writes(), [&](const pb::WriteReplay::Write& write) {
-        return apply_write(context, replay.group(), decode_write(request.disk(), write));
-      });
-  return is_applied ? pb::OpenReply::OK : pb::OpenReply::RETRY_LATER;
+  const bool is_current = status == IoStatus::kOk &&
+                          context.maps.find_own_member(replay.group()) != nullptr &&
+                          context.maps.get_map().groups(static_cast<int>(replay.group())).epoch() ==
+                              replay.group_epoch();
+  return is_current ? pb::OpenReply::OK : pb::OpenReply::RETRY_LATER;
+}
+
+void send_replay_reply(const ServerContext& context, RequestPermit permit,
+                       const pb::OpenRequest& request, bool is_applied) {
+  pb::ClientMessage message;
+  pb::OpenReply& reply = *message.mutable_open_reply();
+  reply.set_request_id(request.request_id());
+  reply.set_map_epoch(context.maps.get_map().epoch());
+  reply.set_status(check_replay(context, permit.get_connection().host_name, request));
+  if (reply.status() == pb::OpenReply::OK && !is_applied) {
+    reply.set_status(pb::OpenReply::RETRY_LATER);
+  }
+  if (reply.status() != pb::OpenReply::OK) {
+    return permit.get_connection().send(MessageType::kClient, message);
+  }
+  // It outlasts the repair, because the host may have missed the reply to its first attempt.
+  reply.set_is_rolled_back(context.rollbacks.detection_times.contains(request.disk()));
+  context.store.wait_until_durable([&positions = context.positions, permit = std::move(permit),
+                                    message = std::move(message)] mutable {
+    positions.record_durable_write();
+    const WritePosition position = positions.get_write_position();
+    message.mutable_open_reply()->set_durable_sequence(position.durable_sequence);
+    message.mutable_open_reply()->set_recorded_sequence(position.recorded_sequence);
+    permit.get_connection().send(MessageType::kClient, message);
+  });
 }
 
 }  // namespace
@@ -79,30 +102,26 @@ Result<> answer_replay(const ServerContext& context,
     return make_error(ErrorCode::kInvalidArgument, "replay has {} writes; the limit is {}",
                       request.replay().writes_size(), kMaxReplayWriteCount);
   }
-  for (const pb::WriteReplay::Write& write : request.replay().writes()) {
-    FLOWDISK_RETURN_IF_ERROR(
-        validate_write(decode_write(request.disk(), write), decode_session(request.session())));
+  std::vector<StoredRange> ranges;
+  for (const pb::WriteReplay::Write& message : request.replay().writes()) {
+    const Extent write = decode_write(request.disk(), message);
+    FLOWDISK_RETURN_IF_ERROR(validate_write(write, decode_session(request.session())));
+    ranges.push_back({request.replay().group(), write.disk, write.range});
   }
-  pb::ClientMessage message;
-  pb::OpenReply& reply = *message.mutable_open_reply();
-  reply.set_request_id(request.request_id());
-  reply.set_map_epoch(context.maps.get_map().epoch());
-  reply.set_status(apply_replay(context, connection->host_name, request));
-  if (reply.status() != pb::OpenReply::OK) {
-    connection->send(MessageType::kClient, message);
-    return {};
-  }
-  // It outlasts the repair, because the host may have missed the reply to its first attempt.
-  reply.set_is_rolled_back(context.rollbacks.detection_times.contains(request.disk()));
-  context.store.wait_until_durable([&positions = context.positions,
-                                    permit = RequestPermit(connection, 0),
-                                    message = std::move(message)] mutable {
-    positions.record_durable_write();
-    const WritePosition position = positions.get_write_position();
-    message.mutable_open_reply()->set_durable_sequence(position.durable_sequence);
-    message.mutable_open_reply()->set_recorded_sequence(position.recorded_sequence);
-    permit.get_connection().send(MessageType::kClient, message);
-  });
+  // A fence or a map may pass while the index is read.
+  auto apply_part = [context, request, host_name = connection->host_name](size_t index,
+                                                                          ByteRange part) {
+    Extent write = decode_write(request.disk(), request.replay().writes(static_cast<int>(index)));
+    write.range = part;
+    return check_replay(context, host_name, request) == pb::OpenReply::OK &&
+           apply_write(context, request.replay().group(), write);
+  };
+  check_pinned_parts(
+      context, {.job_class = JobClass::kRebuild}, connection, std::move(ranges),
+      std::move(apply_part),
+      [context, request, permit = RequestPermit(connection, 0)](bool is_applied) mutable {
+        send_replay_reply(context, std::move(permit), request, is_applied);
+      });
   return {};
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/device/callback_job.h"
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 
 namespace flowdisk {
@@ -42,56 +43,73 @@ Duration Scrubber::get_reported_delay() const {
   return get_delay() > scale_duration(period_, kSlackShare) ? get_delay() : 0s;
 }
 
-std::optional<Extent> Scrubber::find_next_extent() {
+std::optional<Extent> Scrubber::take_next_extent(const RangePin& pin) {
   std::optional<Extent> found;
-  for (int skip_count = 0; !found && skip_count < kMaxSkipCount; ++skip_count) {
-    bool is_group_finished = true;
-    context_.store.visit_extents(group_, position_, kLastExtentKey, [&](Extent extent) {
-      if (extent.kind != ExtentKind::kZero) {
-        extent.range.length = std::min(extent.range.length, kMaxFragmentBytes);
-        found = extent;
-      }
-      position_ = {extent.disk, extent.range.end()};
-      is_group_finished = false;
-      return false;
-    });
-    if (is_group_finished) {
-      group_ = (group_ + 1) % context_.maps.get_map().groups_size();
-      position_ = {};
+  ExtentKey next = pin.range.end;
+  context_.store.visit_extents(group_, position_, pin.range.end, [&](Extent extent) {
+    if (extent.kind != ExtentKind::kZero) {
+      extent.range.length = std::min(extent.range.length, kMaxFragmentBytes);
+      found = extent;
     }
+    next = {extent.disk, extent.range.end()};
+    return false;
+  });
+  position_ = next;
+  if (!found && next == kLastExtentKey) {
+    group_ = (group_ + 1) % context_.maps.get_map().groups_size();
+    position_ = {};
   }
   return found;
 }
 
-void Scrubber::scrub_next_extent() {
-  const uint64_t used_bytes = context_.store.get_space_usage().used_bytes;
-  const std::optional<Extent> extent = used_bytes > 0 ? find_next_extent() : std::nullopt;
-  if (!extent) {
-    due_time_ = context_.loop.now() + kMaxStepInterval;
-    step_timer_.start_at(due_time_);
-    return;
+void Scrubber::find_next_extent(int skip_count, std::optional<RangePin> pin) {
+  const bool is_empty = context_.store.get_space_usage().used_bytes == 0;
+  for (; !is_empty && skip_count < kMaxSkipCount; ++skip_count, pin.reset()) {
+    const PinRequest request{{group_, position_, kLastExtentKey}};
+    pin = pin ? pin : context_.store.try_pin_range(request.range, request.extent_count);
+    if (!pin) {
+      return submit_load(context_, {.job_class = get_job_class()}, lifetime_.get_token(), request,
+                         [this, skip_count](const Result<RangePin>& loaded) {
+                           if (loaded) {
+                             find_next_extent(skip_count, *loaded);
+                           }
+                         });
+    }
+    if (const std::optional<Extent> extent = take_next_extent(*pin)) {
+      return scrub_extent(*extent, *pin);
+    }
   }
+  due_time_ = context_.loop.now() + kMaxStepInterval;
+  step_timer_.start_at(due_time_);
+}
+
+JobClass Scrubber::get_job_class() const {
+  return get_delay() > scale_duration(period_, kMaxRoutineDelayShare) ? JobClass::kRebalance
+                                                                      : JobClass::kScrub;
+}
+
+void Scrubber::scrub_extent(const Extent& extent, const RangePin& pin) {
+  const uint64_t used_bytes = context_.store.get_space_usage().used_bytes;
   const double fraction =
-      static_cast<double>(extent->range.length) / static_cast<double>(used_bytes);
+      static_cast<double>(extent.range.length) / static_cast<double>(used_bytes);
   // One whole pass makes up any delay.
   const Time next_time = std::min(context_.loop.now() + kMaxStepInterval,
                                   std::max(due_time_, context_.loop.now() - period_) +
                                       scale_duration(period_, (1 - kSlackShare) * fraction));
-  const bool is_late = get_delay() > scale_duration(period_, kMaxRoutineDelayShare);
-  auto read = [this, extent](Callback<void(Result<Buffer>)> on_done) {
-    context_.store.read(group_, extent->disk, extent->range, std::move(on_done));
+  auto read = [this, extent, pin](Callback<void(Result<Buffer>)> on_done) {
+    context_.store.read(group_, extent.disk, extent.range, std::move(on_done));
   };
   auto on_read = [this, extent, next_time](const Result<Buffer>& data) {
-    scrubbed_bytes_ += extent->range.length;
+    scrubbed_bytes_ += extent.range.length;
     if (!data) {
-      repairs_.add_range(group_, extent->disk, extent->range);
+      repairs_.add_range(group_, extent.disk, extent.range);
     }
     due_time_ = next_time;
     step_timer_.start_at(due_time_);
   };
   context_.device.submit(
-      {.job_class = is_late ? JobClass::kRebalance : JobClass::kScrub,
-       .units = count_device_units(Operation::kRead, extent->range.length)},
+      {.job_class = get_job_class(),
+       .units = count_device_units(Operation::kRead, extent.range.length)},
       std::make_unique<CallbackJob<Result<Buffer>>>(lifetime_.get_token(), read, on_read));
 }
 

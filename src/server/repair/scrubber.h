@@ -16,8 +16,12 @@ class Scrubber {
 
  private:
   void renew_log();
-  void scrub_next_extent();
-  std::optional<Extent> find_next_extent();
+  /// `pin`, if any, starts at the position.
+  void find_next_extent(int skip_count, std::optional<RangePin> pin);
+  /// Advances the position past one extent, or to the end of `pin`. Omits a tombstone.
+  std::optional<Extent> take_next_extent(const RangePin& pin);
+  void scrub_extent(const Extent& extent, const RangePin& pin);
+  JobClass get_job_class() const;
   Duration get_delay() const { return context_.loop.now() - due_time_; }
 
   const ServerContext context_;
@@ -28,7 +32,7 @@ class Scrubber {
   uint64_t scrubbed_bytes_ = 0;
   /// When the next step should start.
   Time due_time_ = context_.loop.now();
-  Timer step_timer_{context_.loop, [this] { scrub_next_extent(); }};
+  Timer step_timer_{context_.loop, [this] { find_next_extent(0, std::nullopt); }};
   Timer log_timer_{context_.loop, [this] { renew_log(); }};
   Lifetime lifetime_;
 };

@@ -56,13 +56,13 @@ void TornWriteRecovery::start_attempts() {
 bool TornWriteRecovery::start_attempt(GroupId index, Group& group) {
   std::map<ExtentKey, Extent> extents;
   for (const auto& [group_index, disk, range] : group.ranges) {
-    context_.store.visit_extents(index, {disk, range.offset}, {disk, range.end()},
-                                 [&](const Extent& extent) {
-                                   if (extent.is_torn) {
-                                     extents[{disk, extent.range.offset}] = extent;
-                                   }
-                                   return true;
-                                 });
+    context_.store.visit_in_doubt_extents(create_key_range(index, disk, range),
+                                          [&](const Extent& extent) {
+                                            if (extent.is_torn) {
+                                              extents[{disk, extent.range.offset}] = extent;
+                                            }
+                                            return true;
+                                          });
   }
   // This process's join has changed the group epoch, so a host that still waits for one of these
   // writes sends it again. On any other member, the synchronization replaces them.

@@ -68,15 +68,9 @@ MergePlan plan_merge(const BlockStore& store, GroupId group, const Extent& exten
 bool adds_extents(const BlockStore& store, GroupId group, DiskId disk,
                   std::span<const ByteRange> ranges) {
   return std::ranges::any_of(ranges, [&](ByteRange range) {
-    // An extent that crosses an end of the range is visited with a sector beyond that end.
-    const uint64_t begin = range.offset - std::min<uint64_t>(range.offset, kSectorBytes);
-    int added_count = 1;
-    store.visit_extents(group, {disk, begin}, {disk, range.end() + kSectorBytes},
-                        [&](const Extent& local) {
-                          added_count += (local.range.offset < range.offset ? 1 : 0) +
-                                         (local.range.end() > range.end() ? 1 : 0) - 1;
-                          return added_count >= 0;
-                        });
+    int added_count = 1 + store.count_split_entries(group, disk, range);
+    store.visit_extents(group, {disk, range.offset}, {disk, range.end()},
+                        [&](const Extent&) { return --added_count > 0; });
     return added_count > 0;
   });
 }
@@ -111,13 +105,12 @@ bool is_newer_extent(const Extent& incoming, const Extent& local) {
              : incoming.version > local.version;
 }
 
-bool has_extents(const BlockStore& store, GroupId group) {
-  bool has_extent = false;
-  store.visit_extents(group, {}, kLastExtentKey, [&](const Extent&) {
-    has_extent = true;
-    return false;
-  });
-  return has_extent;
+void append_range(RangeList& ranges, ByteRange range) {
+  if (!ranges.empty() && ranges.back().end() == range.offset) {
+    ranges.back().length += range.length;
+  } else {
+    ranges.push_back(range);
+  }
 }
 
 RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range,
@@ -126,13 +119,8 @@ RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, Byt
   uint64_t offset = range.offset;
   const auto consider = [&](const Extent& extent) {
     offset = extent.range.end();
-    if (extent.range.length == 0 || !predicate(extent)) {
-      return;
-    }
-    if (!ranges.empty() && ranges.back().end() == extent.range.offset) {
-      ranges.back().length += extent.range.length;
-    } else {
-      ranges.push_back(extent.range);
+    if (extent.range.length > 0 && predicate(extent)) {
+      append_range(ranges, extent.range);
     }
   };
   const auto consider_gap = [&](uint64_t end) {

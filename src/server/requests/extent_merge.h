@@ -1,4 +1,5 @@
-// Conditional replacement of stored ranges, and their comparison between servers.
+// Conditional replacement of stored ranges, and their comparison between servers. A function that
+// takes a store requires a pin of its range.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -22,7 +23,8 @@ bool is_valid_range(ByteRange range);
 /// Returns true if `incoming` is newer than `local`, or restores its lost data.
 bool is_newer_extent(const Extent& incoming, const Extent& local);
 
-bool has_extents(const BlockStore& store, GroupId group);
+/// Extends the last of `ranges` if `range` is adjacent to it.
+void append_range(RangeList& ranges, ByteRange range);
 /// Returns the maximal parts of `range` whose stored extents satisfy `predicate`.
 RangeList select_ranges(const BlockStore& store, GroupId group, DiskId disk, ByteRange range,
                         ExtentPredicate predicate);

@@ -4,6 +4,7 @@
 #include "placement/merge.h"
 #include "placement/unused_epoch.h"
 #include "protocol/session_codec.h"
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 #include "server/requests/merged_read.h"
 #include "server/storage_server.h"
@@ -45,19 +46,6 @@ ServerLoad limit_credit_to_space(ServerLoad load, SpaceUsage usage) {
   return load;
 }
 
-/// Returns the end of the longest prefix of the request's range that has at most `max_extent_count`
-/// stored extents.
-uint64_t find_scan_end(const BlockStore& store, const IoRequest& request, size_t max_extent_count) {
-  uint64_t end = request.offset + request.length;
-  size_t extent_count = 0;
-  store.visit_extents(request.group, {request.disk, request.offset}, {request.disk, end},
-                      [&](const Extent& extent) {
-                        end = ++extent_count > max_extent_count ? extent.range.offset : end;
-                        return extent_count <= max_extent_count;
-                      });
-  return end;
-}
-
 absl::flat_hash_map<DiskId, Version> collect_newest_doubts(const BlockStore& store) {
   constexpr uint32_t kMaxValue = std::numeric_limits<uint32_t>::max();
   absl::flat_hash_map<DiskId, Version> versions;
@@ -74,7 +62,7 @@ absl::flat_hash_map<DiskId, Version> collect_newest_doubts(const BlockStore& sto
 
 }  // namespace
 
-class IoService::Job final : public DeviceJob {
+class IoService::Job final : public PinnedJob {
  public:
   Job(IoService& service, const std::shared_ptr<InboundConnection>& connection,
       const IoRequest& request, Buffer data)
@@ -83,6 +71,7 @@ class IoService::Job final : public DeviceJob {
         permit_(connection, has_data(request.operation) ? request.length : 0),
         request_(request),
         arrival_time_(service.context_.loop.now()),
+        remaining_range_(get_range()),
         data_(std::move(data)) {
     if (request.hints.follows_silence) {
       connection->lease_start_time = arrival_time_;
@@ -90,6 +79,18 @@ class IoService::Job final : public DeviceJob {
     lease_start_time_ =
         request.operation == Operation::kBlockStatus ? arrival_time_ : connection->lease_start_time;
   }
+
+  /// Takes over the request of `previous`, whose step has ended.
+  Job(Job&& previous) noexcept
+      : service_(previous.service_),
+        store_(previous.store_),
+        permit_(std::move(previous.permit_)),
+        request_(previous.request_),
+        arrival_time_(previous.arrival_time_),
+        lease_start_time_(previous.lease_start_time_),
+        remaining_range_(previous.remaining_range_),
+        allocated_ranges_(std::move(previous.allocated_ranges_)),
+        status_extent_count_(previous.status_extent_count_) {}
 
   /// Returns the cause for which the request is refused now, or `kOk`.
   IoStatus check_request() const {
@@ -113,7 +114,15 @@ class IoService::Job final : public DeviceJob {
     return service_.monitor_.check_read_lease(group, arrival_time_, lease_start_time_);
   }
 
-  JobTag create_tag() const { return create_job_tag(request_, !data_.empty(), arrival_time_); }
+  JobTag create_tag() const {
+    JobTag tag = create_job_tag(request_, !data_.empty(), arrival_time_);
+    // The host counts a trim or block status as one unit, which pays for its first job only.
+    if (remaining_range_ != get_range()) {
+      tag.deadline.reset();
+      tag.is_light = false;
+    }
+    return tag;
+  }
 
   /// Requires that `check_request` succeeds.
   bool needs_other_servers() const {
@@ -138,21 +147,18 @@ class IoService::Job final : public DeviceJob {
   }
 
   void start(Task on_done) override {
-    on_done_ = std::move(on_done);
-    status_ = IoStatus::kOk;
-    if (request_.operation == Operation::kRead) {
-      read_data();
-    } else if (request_.operation == Operation::kBlockStatus) {
-      read_block_status();
-    } else if (request_.operation == Operation::kWrite && data_.empty()) {
+    if (request_.operation == Operation::kWrite && data_.empty()) {
       status_ = IoStatus::kCreditGranted;
-      complete();
-    } else {
-      write_extent();
+      return on_done();
     }
+    run_pinned(store_, create_pin_request({request_.group, request_.disk, remaining_range_}),
+               std::move(on_done), std::bind_front(&Job::run_step, this));
   }
 
   void finish() override {
+    if (std::exchange(has_next_step_, false)) {
+      return service_.admit_job(std::make_unique<Job>(std::move(*this)));
+    }
     if (std::exchange(has_replied_, true)) {
       return;
     }
@@ -182,6 +188,31 @@ class IoService::Job final : public DeviceJob {
   /// May destroy this job.
   void complete() { std::exchange(on_done_, nullptr)(); }
 
+  /// A trim or block status takes one job for each pin, so that each step is checked and scheduled.
+  void run_step(Result<RangePin> pin, Task on_done) {
+    on_done_ = std::move(on_done);
+    if (!pin) {
+      return complete();
+    }
+    pin_ = std::move(*pin);
+    const ByteRange range = clip_to_pin(remaining_range_, pin_);
+    remaining_range_ = remove_prefix(remaining_range_, range);
+    status_ = IoStatus::kOk;
+    if (request_.operation == Operation::kRead) {
+      read_data();
+    } else if (request_.operation == Operation::kBlockStatus) {
+      read_block_status(range);
+    } else {
+      write_extent(range);
+    }
+  }
+
+  void continue_in_next_step() {
+    status_.reset();
+    has_next_step_ = true;
+    complete();
+  }
+
   RangeList list_allocated_ranges(ByteRange range) const {
     return select_ranges(store_, request_.group, request_.disk, range,
                          [](const Extent& extent) { return extent.kind != ExtentKind::kZero; });
@@ -204,27 +235,43 @@ class IoService::Job final : public DeviceJob {
   void read_data() {
     read_timer_.emplace(service_.context_.loop, [this] { redirect_late_read(); });
     read_timer_->start_after(kDeviceReadTimeout);
-    store_.read(request_.group, request_.disk, get_range(), [this](Result<Buffer> data) {
-      read_timer_.reset();
-      if (data) {
-        result_ = Payload::create(std::move(*data));
-      } else {
-        const bool is_repairable =
-            service_.repairs_.add_awaited_range(request_.group, request_.disk, get_range());
-        // An in-doubt repair defers a lost sector, so that other fragments do not wait for it.
-        const bool must_wait =
-            (request_.flags & kIoFlagRepairRead) != 0
-                ? has_torn_extent(store_, request_.group, request_.disk, get_range())
-                : is_repairable;
-        status_ = must_wait ? IoStatus::kRetryLater : IoStatus::kCorrupt;
-      }
-      complete();
-    });
+    const bool is_rechecking =
+        store_.has_unconfirmed_errors(request_.group, request_.disk, get_range());
+    store_.recheck_errors(request_.group, request_.disk, get_range());
+    store_.read(
+        request_.group, request_.disk, get_range(), [this, is_rechecking](Result<Buffer> data) {
+          read_timer_.reset();
+          if (data) {
+            result_ = Payload::create(std::move(*data));
+          } else {
+            const bool is_repairable =
+                service_.repairs_.add_awaited_range(request_.group, request_.disk, get_range());
+            // An in-doubt repair defers a lost sector, so that other fragments do not wait for it.
+            const bool must_wait =
+                (request_.flags & kIoFlagRepairRead) != 0
+                    ? has_torn_extent(store_, request_.group, request_.disk, get_range())
+                    : is_repairable || is_rechecking;
+            status_ = must_wait ? IoStatus::kRetryLater : IoStatus::kCorrupt;
+          }
+          complete();
+        });
   }
 
-  void read_block_status() {
-    const uint64_t end = find_scan_end(store_, request_, get_max_status_count());
-    complete_block_status(list_allocated_ranges({request_.offset, end - request_.offset}), end);
+  void read_block_status(ByteRange range) {
+    uint64_t end = range.end();
+    store_.visit_extents(request_.group, {request_.disk, range.offset}, {request_.disk, end},
+                         [&](const Extent& extent) {
+                           if (++status_extent_count_ > get_max_status_count()) {
+                             end = extent.range.offset;
+                           } else if (extent.kind != ExtentKind::kZero) {
+                             append_range(allocated_ranges_, extent.range);
+                           }
+                           return end == range.end();
+                         });
+    if (end == range.end() && remaining_range_.length > 0) {
+      return continue_in_next_step();
+    }
+    complete_block_status(std::move(allocated_ranges_), end);
   }
 
   void complete_merged_read(MergedRead::Outcome outcome) {
@@ -266,22 +313,26 @@ class IoService::Job final : public DeviceJob {
     complete();
   }
 
-  void write_extent() {
+  void write_extent(ByteRange range) {
     Extent extent{
         .disk = request_.disk,
-        .range = get_range(),
+        .range = range,
         .version = {request_.session, request_.sequence},
         .kind = request_.operation == Operation::kWrite ? ExtentKind::kData : ExtentKind::kZero,
         .is_in_doubt = true,
         .has_history = true};
     if (extent.kind == ExtentKind::kZero && can_omit_tombstone()) {
-      const RangeList ranges = list_allocated_ranges(get_range());
+      const RangeList ranges = list_allocated_ranges(range);
       extent.range = ranges.empty() ? ByteRange{}
                                     : ByteRange{ranges.front().offset,
                                                 ranges.back().end() - ranges.front().offset};
     }
     service_.context_.access.get_history().advance_watermark(
         request_.disk, {request_.session, request_.watermark});
+    const Version earlier_version =
+        extent.kind == ExtentKind::kZero
+            ? store_.get_max_tombstone_version(request_.group, request_.disk)
+            : Version();
     bool has_stored = false;
     const auto should_replace = [&](const Extent& local) {
       const bool is_replaced =
@@ -296,11 +347,14 @@ class IoService::Job final : public DeviceJob {
       status_ = IoStatus::kRetryLater;
     }
     if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero() &&
-        !service_.tombstone_merger_.merge_tombstones(request_.group, extent,
-                                                     {request_.session, request_.watermark})) {
+        !service_.tombstone_merger_.merge_tombstones(
+            request_.group, extent, {request_.session, request_.watermark}, earlier_version)) {
       service_.tombstone_sweeper_.request_sweep(request_.group);
     }
     data_ = {};
+    if (status_ == IoStatus::kOk && remaining_range_.length > 0) {
+      return continue_in_next_step();
+    }
     if (status_ != IoStatus::kOk ||
         !is_enforced(has_stored ? SafetyRule::kReplyAfterDurable
                                 : SafetyRule::kReplyToDuplicateAfterDurable)) {
@@ -348,6 +402,13 @@ class IoService::Job final : public DeviceJob {
   const IoRequest request_;
   const Time arrival_time_;
   Time lease_start_time_;
+  /// The part that no step has covered.
+  ByteRange remaining_range_;
+  RangePin pin_;
+  bool has_next_step_ = false;
+  /// What the steps of a block status have found.
+  RangeList allocated_ranges_;
+  size_t status_extent_count_ = 0;
   Buffer data_;
   /// No value before `start`.
   std::optional<IoStatus> status_;

@@ -5,7 +5,7 @@
 
 #include "base/byte_ranges.h"
 #include "placement/merge.h"
-#include "server/device/callback_job.h"
+#include "server/device/index_access.h"
 #include "server/sync/range_copier.h"
 
 namespace flowdisk {
@@ -21,9 +21,11 @@ MergedRead::MergedRead(const ServerContext& context, PeerLinks& links, const IoR
   if ((request.flags & kIoFlagRepairRead) != 0) {
     ledger_.clear_suspect(request.disk, range, request.session);
   }
-  scan_newest_extents(
-      context, links, {request.group, request.group_epoch, list_merged_servers(get_group())},
-      request.disk, range, lifetime_.guard(std::bind_front(&MergedRead::handle_scan, this)));
+  scan_newest_extents(context, links,
+                      {request.group, request.group_epoch, list_merged_servers(get_group()),
+                       create_job_tag(request, false, arrival_time)},
+                      request.disk, range,
+                      lifetime_.guard(std::bind_front(&MergedRead::handle_scan, this)));
 }
 
 const pb::Group& MergedRead::get_group() const {
@@ -111,12 +113,19 @@ void MergedRead::read_part(ServerId server, ByteRange range) {
   part.offset = range.offset;
   part.length = range.length;
   if (server == context_.maps.get_own_id()) {
-    context_.device.submit(
-        create_job_tag(part, false, arrival_time_),
-        std::make_unique<CallbackJob<Result<Buffer>>>(
-            lifetime_.get_token(),
-            std::bind_front(&BlockStore::read, &context_.store, part.group, part.disk, range),
-            std::bind_front(&MergedRead::handle_part, this, range)));
+    auto read = [&store = context_.store, part, range](const Result<RangePin>& pin,
+                                                       Callback<void(Result<Buffer>)> on_read) {
+      if (!pin) {
+        return on_read(std::unexpected(pin.error()));
+      }
+      store.recheck_errors(part.group, part.disk, range);
+      store.read(part.group, part.disk, range, std::move(on_read));
+    };
+    context_.device.submit(create_job_tag(part, false, arrival_time_),
+                           std::make_unique<PinnedCallbackJob<Result<Buffer>>>(
+                               lifetime_.get_token(), context_.store,
+                               create_pin_request({part.group, part.disk, range}), read,
+                               std::bind_front(&MergedRead::handle_part, this, range)));
     return;
   }
   part.transit_delay_us = kNoTransitDelay;

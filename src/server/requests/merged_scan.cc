@@ -4,6 +4,7 @@
 #include <limits>
 #include <memory>
 
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 #include "server/sync/range_copier.h"
 
@@ -102,6 +103,20 @@ std::vector<NewestExtent> list_newest_extents(MergedScan& scan) {
   return extents;
 }
 
+void finish_local_scan(const ServerContext& context, GroupId group, const JobTag& tag,
+                       const std::shared_ptr<MergedScan>& scan) {
+  pin_range(context, tag, scan,
+            create_pin_request({group, scan->disk, {scan->offset, scan->end - scan->offset}}),
+            [context, group, scan](const Result<RangePin>& pin) {
+              if (!pin) {
+                return scan->on_done({});
+              }
+              scan->end = pin->range.end.offset;
+              add_local_extents(*scan, context, group);
+              scan->on_done(list_newest_extents(*scan));
+            });
+}
+
 }  // namespace
 
 void scan_newest_extents(const ServerContext& context, PeerLinks& links, const MergeScope& scope,
@@ -118,7 +133,7 @@ void scan_newest_extents(const ServerContext& context, PeerLinks& links, const M
     links.send_sync_request(server,
                             create_merge_scan(scope.group, scope.group_epoch, {disk, range.offset},
                                               {disk, range.end()}, pb::ScanRequest::MERGED_READ),
-                            [context, scan, server, is_local, group = scope.group](
+                            [context, scan, server, is_local, group = scope.group, tag = scope.tag](
                                 const pb::SyncReply& reply, const Buffer&) {
                               add_reply(*scan, server, reply);
                               if (--scan->pending_count > 0) {
@@ -128,7 +143,7 @@ void scan_newest_extents(const ServerContext& context, PeerLinks& links, const M
                                 return scan->on_done({});
                               }
                               if (is_local) {
-                                add_local_extents(*scan, context, group);
+                                return finish_local_scan(context, group, tag, scan);
                               }
                               scan->on_done(list_newest_extents(*scan));
                             });

@@ -13,6 +13,8 @@ struct MergeScope {
   Epoch group_epoch = 0;
   /// Members, at least one of them other than this server.
   std::vector<ServerId> servers;
+  /// For the loads of this server's index.
+  JobTag tag{.job_class = JobClass::kRebuild};
 };
 
 struct NewestExtent {

@@ -74,7 +74,7 @@ bool store_tombstone_runs(BlockStore& store, GroupId group, std::span<const Exte
   return true;
 }
 
-Version TombstoneMerger::find_version_floor(GroupId group, const Extent& stored) {
+Version TombstoneMerger::find_version_floor(GroupId group, DiskId disk, Version earlier_version) {
   const pb::ClusterMap& map = context_.maps.get_map();
   if (std::exchange(map_epoch_, map.epoch()) != map.epoch()) {
     std::erase_if(marked_groups_, [&](const auto& marked) {
@@ -84,21 +84,11 @@ Version TombstoneMerger::find_version_floor(GroupId group, const Extent& stored)
   }
   MarkedGroup& marked = marked_groups_[group];
   marked.epoch = map.groups(group).epoch();
-  const auto [position, is_new] = marked.version_floors.try_emplace(stored.disk);
-  Version& version_floor = position->second;
-  if (is_new) {
-    context_.store.visit_extents(
-        group, {stored.disk, 0}, {stored.disk, kMaxDiskBytes}, [&](const Extent& extent) {
-          if (extent.kind == ExtentKind::kZero && extent.version != stored.version) {
-            version_floor = std::max(version_floor, extent.version);
-          }
-          return true;
-        });
-  }
-  return version_floor;
+  return marked.version_floors.try_emplace(disk, earlier_version).first->second;
 }
 
-bool TombstoneMerger::merge_tombstones(GroupId group, const Extent& stored, Version watermark) {
+bool TombstoneMerger::merge_tombstones(GroupId group, const Extent& stored, Version watermark,
+                                       Version earlier_version) {
   const pb::Member* member = context_.maps.find_own_member(group);
   if (member == nullptr || member->state() != pb::Member::COMPLETE) {
     return false;
@@ -107,12 +97,12 @@ bool TombstoneMerger::merge_tombstones(GroupId group, const Extent& stored, Vers
   // gaps stay while the store's tombstones take little space.
   const bool can_merge_gaps = !context_.maps.get_map().groups(group).needs_tombstones() ||
                               has_excess_tombstones(context_.store);
-  const Version version_floor = can_merge_gaps ? Version{} : find_version_floor(group, stored);
-  const uint64_t start =
-      context_.store.find_earlier_offset(group, {stored.disk, stored.range.offset}, kNeighborCount);
+  const Version version_floor =
+      can_merge_gaps ? Version{} : find_version_floor(group, stored.disk, earlier_version);
+  const RangePin pin =
+      context_.store.pin_neighbors(group, {stored.disk, stored.range.offset}, kNeighborCount);
   const std::vector<Extent> runs = list_tombstone_runs(
-      list_extents(context_.store, group, {stored.disk, start}, {stored.disk, kMaxDiskBytes},
-                   2 * kNeighborCount + 1),
+      list_extents(context_.store, group, pin.range.start, pin.range.end, 2 * kNeighborCount + 1),
       [&](const Extent& tombstone) {
         return tombstone.version > version_floor && tombstone.version < watermark;
       },

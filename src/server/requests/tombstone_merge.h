@@ -20,23 +20,25 @@ namespace flowdisk {
 /// Returns true if tombstones take over 1% of the store's capacity.
 bool has_excess_tombstones(const BlockStore& store);
 bool is_confirmed_tombstone(const Extent& extent);
-/// Returns the first `max_count` extents in [`start`, `end`), clipped to that interval.
+/// Pinned. Returns the first `max_count` extents in [`start`, `end`), clipped to that interval.
 std::vector<Extent> list_extents(const BlockStore& store, GroupId group, ExtentKey start,
                                  ExtentKey end, size_t max_count);
 /// Returns the merged tombstone for each run of two or more among the consecutive `extents`.
 std::vector<Extent> list_tombstone_runs(std::span<const Extent> extents,
                                         ExtentPredicate is_mergeable,
                                         absl::FunctionRef<bool(DiskId, ByteRange)> can_cover_gap);
-/// Returns false if the log has no room for all `runs`.
+/// Pinned. Returns false if the log has no room for all `runs`.
 bool store_tombstone_runs(BlockStore& store, GroupId group, std::span<const Extent> runs);
 
 class TombstoneMerger {
  public:
   explicit TombstoneMerger(const ServerContext& context) : context_(context) {}
 
-  /// Merges the runs among a bounded number of extents around `stored`, the new tombstone of a
-  /// request with `watermark`. Returns false if it leaves the runs with gaps to `TombstoneSweeper`.
-  bool merge_tombstones(GroupId group, const Extent& stored, Version watermark);
+  /// Merges the runs among a bounded number of cached extents around `stored`, the new tombstone of
+  /// a request with `watermark`. No other tombstone of the disk in `group` exceeds
+  /// `earlier_version`. Returns false if it leaves the runs with gaps to `TombstoneSweeper`.
+  bool merge_tombstones(GroupId group, const Extent& stored, Version watermark,
+                        Version earlier_version);
 
  private:
   struct MarkedGroup {
@@ -45,7 +47,7 @@ class TombstoneMerger {
   };
 
   /// Returns a version that no tombstone of an earlier group epoch or process exceeds.
-  Version find_version_floor(GroupId group, const Extent& stored);
+  Version find_version_floor(GroupId group, DiskId disk, Version earlier_version);
 
   const ServerContext context_;
   std::map<GroupId, MarkedGroup> marked_groups_;

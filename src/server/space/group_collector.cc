@@ -80,7 +80,7 @@ bool GroupCollector::is_unneeded(GroupId group) const {
       is_home_server(entry, maps.get_own_id()) || count_live_copies(maps.get_map(), entry) < 2) {
     return false;
   }
-  return has_extents(context_.store, group);
+  return context_.store.has_extents(group);
 }
 
 }  // namespace flowdisk

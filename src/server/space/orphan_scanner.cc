@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "placement/striping.h"
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 
 namespace flowdisk {
@@ -95,26 +96,41 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
   manager_.send(message);
   group_ = 0;
   cursor_ = {};
+  lifetime_.emplace();
   timer_.start_soon();
 }
 
 void OrphanScanner::scan_slice() {
-  for (size_t count = 0; count < kSliceExtentCount;
-       count += advance_cursor(kSliceExtentCount - count)) {
+  for (size_t count = 0; count < kSliceExtentCount;) {
     if (std::cmp_equal(group_, context_.maps.get_map().groups_size())) {
-      send_report();
-      return;
+      return send_report();
     }
+    // Without an orphan, no extent has to be pinned.
+    const auto orphan = orphans_.lower_bound(cursor_.disk);
+    cursor_ = orphan == orphans_.end() ? kLastExtentKey : std::max(cursor_, {orphan->first, 0});
+    const PinRequest request{{group_, cursor_, kLastExtentKey}, kSliceExtentCount - count};
+    const auto pin = context_.store.try_pin_range(request.range, request.extent_count);
+    if (!pin) {
+      return submit_load(context_, {.job_class = JobClass::kScrub}, lifetime_->get_token(), request,
+                         [this](const Result<RangePin>& loaded) {
+                           if (loaded) {
+                             advance_cursor(*loaded, kSliceExtentCount);
+                             timer_.start_soon();
+                           }
+                         });
+    }
+    count += advance_cursor(*pin, request.extent_count);
   }
   timer_.start_after(kSliceInterval);
 }
 
-size_t OrphanScanner::advance_cursor(size_t max_count) {
-  std::optional<ExtentKey> next;
+size_t OrphanScanner::advance_cursor(const RangePin& pin, size_t max_count) {
+  ExtentKey next = pin.range.end;
   size_t count = 1;
-  context_.store.visit_extents(group_, cursor_, kLastExtentKey, [&](const Extent& extent) {
+  context_.store.visit_extents(group_, cursor_, pin.range.end, [&](const Extent& extent) {
     const auto orphan = orphans_.lower_bound(extent.disk);
     if (orphan == orphans_.end()) {
+      next = kLastExtentKey;
       return false;
     }
     if (orphan->first != extent.disk) {
@@ -125,10 +141,10 @@ size_t OrphanScanner::advance_cursor(size_t max_count) {
     if (++count >= max_count) {
       next = {extent.disk, extent.range.end()};
     }
-    return !next;
+    return count < max_count;
   });
-  group_ += next ? 0 : 1;
-  cursor_ = next.value_or(ExtentKey{});
+  group_ += next == kLastExtentKey ? 1 : 0;
+  cursor_ = next == kLastExtentKey ? ExtentKey{} : next;
   return count;
 }
 

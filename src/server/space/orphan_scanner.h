@@ -19,9 +19,9 @@ class OrphanScanner {
 
  private:
   void scan_slice();
-  /// Advances the cursor by at most `max_count` extents, or to the next orphan or group. Returns
-  /// the number of extents and lookups.
-  size_t advance_cursor(size_t max_count);
+  /// Advances the cursor by at most `max_count` extents, or to the next orphan or the end of `pin`.
+  /// Returns the number of extents and lookups.
+  size_t advance_cursor(const RangePin& pin, size_t max_count);
   void add_extent(pb::Orphan& orphan, const Extent& extent) const;
   void send_report();
 
@@ -33,6 +33,8 @@ class OrphanScanner {
   GroupId group_ = 0;
   ExtentKey cursor_;
   Timer timer_{context_.loop, [this] { scan_slice(); }};
+  /// Of the current scan.
+  std::optional<Lifetime> lifetime_;
 };
 
 }  // namespace flowdisk

@@ -4,6 +4,7 @@
 
 #include "base/byte_ranges.h"
 #include "placement/merge.h"
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 #include "server/requests/tombstone_merge.h"
 #include "server/sync/range_copier.h"
@@ -68,7 +69,7 @@ void TombstoneSweeper::run_step() {
   if (round_.empty()) {
     start_round();
   } else if (context_.maps.get_confirmation_time() > snapshot_time_) {
-    start_batch();
+    load_batch();
   } else {
     timer_.start_after(kPollInterval);
     // Otherwise, the next poll of the map is early enough.
@@ -113,14 +114,25 @@ void TombstoneSweeper::start_round() {
   }
 }
 
-void TombstoneSweeper::start_batch() {
+void TombstoneSweeper::load_batch() {
+  pin_range(context_, {.job_class = JobClass::kRebalance}, lifetime_.get_token(),
+            {{round_.front().first, batch_.start, kLastExtentKey}, kBatchExtentCount},
+            std::bind_front(&TombstoneSweeper::start_batch, this));
+}
+
+void TombstoneSweeper::start_batch(const Result<RangePin>& pin) {
   const auto [group, membership] = round_.front();
-  if (find_membership(group) != membership || !can_sweep(group)) {
+  if (!pin || find_membership(group) != membership || !can_sweep(group)) {
     return finish_group(false);
   }
+  if (pin->range.end <= batch_.previous_end) {
+    batch_.start = batch_.previous_end;
+    return load_batch();
+  }
+  batch_.pin = *pin;
+  local_end_ = pin->range.end;
   std::vector<Extent> extents =
-      list_extents(context_.store, group, batch_.start, kLastExtentKey, kBatchExtentCount + 1);
-  local_end_ = kLastExtentKey;
+      list_extents(context_.store, group, batch_.start, local_end_, kBatchExtentCount + 1);
   if (extents.size() > kBatchExtentCount) {
     local_end_ = {extents.back().disk, extents.back().range.offset};
     extents.pop_back();
@@ -201,7 +213,8 @@ void TombstoneSweeper::finish_batch() {
   // Writes may have arrived during the scans.
   const std::vector<Extent> extents =
       list_extents(context_.store, group, batch_.start, batch_.end, SIZE_MAX);
-  if (!store_tombstone_runs(context_.store, group, list_mergeable_runs(extents))) {
+  const std::vector<Extent> runs = list_mergeable_runs(extents);
+  if (!store_tombstone_runs(context_.store, group, runs)) {
     return finish_group(false);
   }
   if (batch_.end == kLastExtentKey) {
@@ -209,10 +222,13 @@ void TombstoneSweeper::finish_batch() {
   }
   ExtentKey start = batch_.end;
   // The batch may have ended inside a run. After a shorter scan, this could undo all progress.
-  if (batch_.end == local_end_) {
-    start.offset = context_.store.find_earlier_offset(group, start, 1);
+  if (batch_.end == local_end_ && !extents.empty() && extents.back().disk == start.disk) {
+    start.offset = !runs.empty() && runs.back().disk == start.disk &&
+                           runs.back().range.end() == extents.back().range.end()
+                       ? runs.back().range.offset
+                       : extents.back().range.offset;
   }
-  batch_ = {.start = start};
+  batch_ = {.start = start, .previous_end = batch_.end};
   timer_.start_after(kBatchInterval);
 }
 

@@ -51,7 +51,10 @@ class TombstoneSweeper {
   /// Consecutive extents of the round's first group.
   struct Batch {
     ExtentKey start;
+    /// The batch overlaps its predecessor, unless its pin would then reach no further.
+    ExtentKey previous_end;
     ExtentKey end;
+    RangePin pin;
     std::vector<ServerId> unscanned_members;
     /// Where another member has an extent other than a confirmed tombstone. Ascending and disjoint.
     absl::flat_hash_map<DiskId, std::vector<ByteRange>> excluded_ranges;
@@ -62,7 +65,8 @@ class TombstoneSweeper {
   bool can_sweep(GroupId group) const;
   bool is_swept(GroupId group) const;
   void run_step();
-  void start_batch();
+  void load_batch();
+  void start_batch(const Result<RangePin>& pin);
   void scan_next_member();
   void handle_scan_reply(const pb::SyncReply& reply);
   std::vector<Extent> list_mergeable_runs(std::span<const Extent> extents) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/device/index_access.h"
+
 namespace flowdisk {
 namespace {
 
@@ -25,7 +27,7 @@ bool DisputeLedger::write_disputes(std::span<const Dispute> disputes) {
 }
 
 void DisputeLedger::drop_disputes() {
-  if (has_extents(store_, get_ledger_group())) {
+  if (store_.has_extents(get_ledger_group())) {
     store_.drop_group(get_ledger_group());
   }
 }
@@ -42,9 +44,17 @@ std::vector<StoredRange> DisputeLedger::list_open_disputes() const {
     const auto is_open = [&](const Extent& local) {
       return local.version.session < dispute.version.session;
     };
-    for (const ByteRange range :
-         select_ranges(store_, group_, dispute.disk, dispute.range, is_open)) {
-      ranges.push_back({group_, dispute.disk, range});
+    const std::optional<RangePin> pin = store_.try_pin_range(
+        create_key_range(group_, dispute.disk, dispute.range), kMaxPinExtentCount);
+    const ByteRange cached =
+        pin ? clip_to_pin(dispute.range, *pin) : ByteRange{dispute.range.offset, 0};
+    if (pin) {
+      for (const ByteRange range : select_ranges(store_, group_, dispute.disk, cached, is_open)) {
+        ranges.push_back({group_, dispute.disk, range});
+      }
+    }
+    if (cached != dispute.range) {
+      ranges.push_back({group_, dispute.disk, remove_prefix(dispute.range, cached)});
     }
     return true;
   });

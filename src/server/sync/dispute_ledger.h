@@ -32,6 +32,7 @@ class DisputeLedger {
   /// Returns the parts of `newest` that are disputed.
   RangeList list_disputed_ranges(const Extent& newest) const;
   /// Returns the disputed ranges that this store has no later write of.
+  /// Includes those whose index is not cached.
   std::vector<StoredRange> list_open_disputes() const;
   /// Ends the disputes in `range` whose one suspect is `session`, which has not used the group yet
   /// and is about to rewrite `range`.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/safety_rule.h"
+#include "server/device/index_access.h"
 #include "server/repair/rollback_repair.h"
 
 namespace flowdisk {
@@ -37,15 +38,28 @@ GroupSync::GroupSync(const ServerContext& context, PeerLinks& links, SyncPlan pl
   scan_timer_.start_soon();
 }
 
+void GroupSync::load_page() {
+  pin_range(
+      context_, {.job_class = plan_.source.is_urgent ? JobClass::kRebuild : JobClass::kRebalance},
+      lifetime_.get_token(), {{plan_.source.group, page_start_, kLastExtentKey}, kPageExtents},
+      [this](Result<RangePin> pin) {
+        if (!pin) {
+          return finish(false);
+        }
+        page_pin_ = std::move(*pin);
+        scan_page();
+      });
+}
+
 void GroupSync::scan_page() {
   size_t extent_count = 0;
   uint64_t digest = 0;
   uint64_t local_bytes = 0;
-  ExtentKey end = kLastExtentKey;
+  ExtentKey end = page_pin_.range.end;
   const pb::Group& group = context_.maps.get_map().groups(plan_.source.group);
   confirmed_versions_.clear();
   context_.store.visit_extents(
-      plan_.source.group, page_start_, kLastExtentKey, [&](const Extent& extent) {
+      plan_.source.group, page_start_, page_pin_.range.end, [&](const Extent& extent) {
         if (extent_count++ == kPageExtents) {
           end = {extent.disk, extent.range.offset};
           return false;
@@ -70,7 +84,8 @@ void GroupSync::scan_page() {
       plan_.source.server, std::move(request),
       lifetime_.guard([this, local_bytes](const pb::SyncReply& reply, const Buffer&) {
         page_end_ = decode_key(reply.end());
-        has_page_failed_ = reply.status() == pb::SyncReply::UNAVAILABLE || page_end_ <= page_start_;
+        has_page_failed_ = reply.status() == pb::SyncReply::UNAVAILABLE ||
+                           page_end_ <= page_start_ || page_end_ > page_pin_.range.end;
         if (reply.status() == pb::SyncReply::EQUAL) {
           callbacks_.on_progress(0, local_bytes);
         } else if (!has_page_failed_ && !compare_page(reply)) {
@@ -85,7 +100,8 @@ bool GroupSync::compare_page(const pb::SyncReply& reply) {
   ExtentKey position = page_start_;
   for (const pb::Extent& message : reply.extents()) {
     const Extent extent = decode_extent(message);
-    if (!is_valid_extent(message)) {
+    if (!is_valid_extent(message) || ExtentKey{extent.disk, extent.range.offset} < position ||
+        ExtentKey{extent.disk, extent.range.end()} > page_end_) {
       return false;
     }
     compare_gap(position, {extent.disk, extent.range.offset});
@@ -280,6 +296,7 @@ bool GroupSync::wait_for_down_witness() {
 }
 
 void GroupSync::finish_page() {
+  page_pin_ = {};
   page_failure_count_ = has_page_failed_ ? page_failure_count_ + 1 : 0;
   if (page_failure_count_ == kMaxPageFailureCount) {
     finish(false);

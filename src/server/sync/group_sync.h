@@ -51,6 +51,7 @@ class GroupSync {
     bool operator==(const DiskRange&) const = default;
   };
 
+  void load_page();
   void scan_page();
   /// Returns false if the reply is malformed.
   bool compare_page(const pb::SyncReply& reply);
@@ -82,6 +83,7 @@ class GroupSync {
   RangeCopier copier_;
   ExtentKey page_start_;
   ExtentKey page_end_;
+  RangePin page_pin_;
   std::deque<DiskRange> missing_ranges_;
   /// The parts of this page whose fetch the source could not read.
   std::vector<DiskRange> corrupt_ranges_;
@@ -98,7 +100,7 @@ class GroupSync {
   uint64_t outstanding_units_ = 0;
   bool has_page_failed_ = false;
   int page_failure_count_ = 0;
-  Timer scan_timer_{context_.loop, [this] { scan_page(); }};
+  Timer scan_timer_{context_.loop, [this] { load_page(); }};
   Lifetime lifetime_;
 };
 

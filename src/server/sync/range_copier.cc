@@ -4,7 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "protocol/session_codec.h"
-#include "server/device/callback_job.h"
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 
 namespace flowdisk {
@@ -44,6 +44,7 @@ pb::SyncRequest create_fetch_request(const CopySource& source, DiskId disk, Byte
   fetch.set_length(range.length);
   fetch.set_is_urgent(source.is_urgent);
   fetch.set_is_repair(source.is_repair);
+  fetch.set_is_awaited(source.is_awaited);
   if (source.version) {
     encode_session(source.version->session, fetch.mutable_session());
     fetch.set_sequence(source.version->sequence);
@@ -63,22 +64,24 @@ void RangeCopier::copy_range(DiskId disk, ByteRange range, Callback<void(CopyRes
                                                                     Buffer data) mutable {
     if (reply.status() != pb::SyncReply::OK) {
       intact_ranges_ = list_intact_ranges(reply, range);
+      has_unconfirmed_error_ = reply.has_unconfirmed_error();
       on_done(reply.status() == pb::SyncReply::CORRUPT ? CopyResult::kCorrupt
                                                        : CopyResult::kFailed);
       return;
     }
-    auto store = [this, disk, range, reply = std::move(reply),
-                  data = std::move(data)](Callback<void(CopyResult)> on_stored) {
+    auto store = [this, disk, range, reply = std::move(reply), data = std::move(data)](
+                     const Result<RangePin>& pin, Callback<void(CopyResult)> on_stored) {
       const CopyResult result =
-          store_reply(disk, range, reply, data) ? CopyResult::kCopied : CopyResult::kFailed;
+          pin && store_reply(disk, range, reply, data) ? CopyResult::kCopied : CopyResult::kFailed;
       context_.store.wait_until_durable(std::bind_front(std::move(on_stored), result));
     };
     context_.device.submit(
         {.job_class = source_.is_urgent ? JobClass::kRebuild : JobClass::kRebalance,
          .units = count_device_units(Operation::kWrite, range.length),
          .is_write = true},
-        std::make_unique<CallbackJob<CopyResult>>(lifetime_.get_token(), std::move(store),
-                                                  std::move(on_done)));
+        std::make_unique<PinnedCallbackJob<CopyResult>>(
+            lifetime_.get_token(), context_.store, create_pin_request({source_.group, disk, range}),
+            std::move(store), std::move(on_done)));
   };
   links_.send_sync_request(source_.server, create_fetch_request(source_, disk, range),
                            lifetime_.guard(std::move(on_reply)));

@@ -17,6 +17,8 @@ struct CopySource {
   bool is_repair = false;
   /// Copies only this version, which may be a retained one.
   std::optional<Version> version;
+  /// See `pb::FetchRequest::is_awaited`.
+  bool is_awaited = false;
 
   bool operator==(const CopySource&) const = default;
 };
@@ -43,13 +45,15 @@ class RangeCopier {
 
   /// `range` has at most `kMaxFragmentBytes`. `on_done` may destroy the copier.
   void copy_range(DiskId disk, ByteRange range, Callback<void(CopyResult)> on_done);
-  /// Applies one of the source's extents; one with the default version erases. Returns false if the
-  /// store has no room.
+  /// Pinned. Applies one of the source's extents; one with the default version erases. Returns
+  /// false if the store has no room.
   bool store_extent(Extent extent, const Buffer& data);
-  /// Returns false if data in `range` would take space that the hosts' writes need.
+  /// Pinned. Returns false if data in `range` would take space that the hosts' writes need.
   bool has_room(DiskId disk, ByteRange range) const;
   /// After `CopyResult::kCorrupt`: the shorter ranges that the source has not lost.
   const std::vector<ByteRange>& get_intact_ranges() const { return intact_ranges_; }
+  /// After `CopyResult::kCorrupt`: see `pb::SyncReply::has_unconfirmed_error`.
+  bool has_unconfirmed_error() const { return has_unconfirmed_error_; }
 
  private:
   bool store_reply(DiskId disk, ByteRange range, const pb::SyncReply& reply, const Buffer& data);
@@ -59,6 +63,7 @@ class RangeCopier {
   const CopySource source_;
   const ReplacementRule should_replace_;
   std::vector<ByteRange> intact_ranges_;
+  bool has_unconfirmed_error_ = false;
   Lifetime lifetime_;
 };
 

@@ -1,5 +1,6 @@
 #include "server/sync/range_replacer.h"
 
+#include "server/device/index_access.h"
 #include "server/repair/rollback_repair.h"
 #include "server/requests/extent_merge.h"
 
@@ -29,9 +30,22 @@ void RangeReplacer::replace_next_range() {
                         if (extents.empty()) {
                           finish(false);
                         } else {
-                          copy_extent(extents.front());
+                          load_extent(extents.front());
                         }
                       }));
+}
+
+void RangeReplacer::load_extent(NewestExtent newest) {
+  pin_range(context_, request_.sources.tag, lifetime_.get_token(),
+            create_pin_request({request_.sources.group, newest.extent.disk, newest.extent.range}),
+            [this, newest](Result<RangePin> pin) mutable {
+              if (!pin) {
+                return finish(false);
+              }
+              pin_ = std::move(*pin);
+              newest.extent.range = clip_to_pin(newest.extent.range, pin_);
+              copy_extent(newest);
+            });
 }
 
 void RangeReplacer::copy_extent(const NewestExtent& newest) {
@@ -84,7 +98,7 @@ void RangeReplacer::finish_extent(const Extent& extent, bool is_stored) {
     return;
   }
   ByteRange& range = request_.ranges.back().range;
-  range = {extent.range.end(), range.end() - extent.range.end()};
+  range = remove_prefix(range, extent.range);
   if (range.length == 0) {
     request_.ranges.pop_back();
   }

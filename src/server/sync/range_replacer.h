@@ -31,6 +31,7 @@ class RangeReplacer {
 
  private:
   void replace_next_range();
+  void load_extent(NewestExtent newest);
   void copy_extent(const NewestExtent& newest);
   /// The lost write may never have been acknowledged, so an older version may replace it.
   void resolve_lost_write(Extent lost, ServerId holder);
@@ -42,6 +43,8 @@ class RangeReplacer {
   PeerLinks& links_;
   Request request_;
   Callback<void(bool)> on_done_;
+  /// Of the current extent.
+  RangePin pin_;
   std::unique_ptr<RangeCopier> copier_;
   std::unique_ptr<LostWriteResolver> resolver_;
   /// For all ranges together.

@@ -365,6 +365,14 @@ void SyncPlanner::finish_plan(GroupId group, Entry& entry) {
                                       (is_urgent ? kUrgentProposalDelay : kProposalDelay));
 }
 
+bool SyncPlanner::may_have_disputes(GroupId group, Progress& progress) {
+  if (!progress.dispute_check) {
+    progress.dispute_check =
+        std::make_unique<DisputeCheck>(context_, group, [this] { proposal_timer_.start_soon(); });
+  }
+  return !progress.dispute_check->have_disputes_ended();
+}
+
 void SyncPlanner::propose_changes() {
   if (is_proposing_) {
     return;
@@ -401,10 +409,8 @@ std::optional<pb::ClusterMap> SyncPlanner::compute_next_map() {
   std::vector<MergeStart> starts;
   std::vector<Promotion> promotions;
   std::vector<GroupId> settled_groups;
-  for (const auto& [group, entry] : entries_) {
-    const auto has_disputes = [&] {
-      return !DisputeLedger(context_.store, group).list_open_disputes().empty();
-    };
+  for (auto& [group, entry] : entries_) {
+    const auto has_disputes = [&] { return may_have_disputes(group, entry.progress); };
     const pb::Group& state = map.groups(static_cast<int>(group));
     if (entry.progress.is_done && entry.plan.task == SyncTask::kPrepareMerge) {
       if (const bool is_disputed = has_disputes(); !is_disputed || can_arbitrate(state, own_id)) {

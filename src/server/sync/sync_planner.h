@@ -10,6 +10,7 @@
 
 #include "server/health/peer_monitor.h"
 #include "server/repair/rollback_repair.h"
+#include "server/sync/dispute_check.h"
 #include "server/sync/dispute_finder.h"
 #include "server/sync/range_replacer.h"
 #include "server/sync/sync_plan.h"
@@ -39,6 +40,7 @@ class SyncPlanner {
   /// The execution of one `MemberPlan`.
   struct Progress {
     std::unique_ptr<DisputeFinder> finder;
+    std::unique_ptr<DisputeCheck> dispute_check;
     std::unique_ptr<GroupSync> sync;
     std::unique_ptr<RangeReplacer> resolver;
     /// Runs beside the other steps.
@@ -85,6 +87,7 @@ class SyncPlanner {
   /// bring the disputed writes back.
   void start_last_step(GroupId group, Entry& entry);
   void finish_plan(GroupId group, Entry& entry);
+  bool may_have_disputes(GroupId group, Progress& progress);
   void propose_changes();
   std::optional<pb::ClusterMap> compute_next_map();
 

@@ -3,7 +3,7 @@
 #include "base/safety_rule.h"
 #include "placement/map_transitions.h"
 #include "protocol/session_codec.h"
-#include "server/device/callback_job.h"
+#include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
 #include "server/requests/merged_scan.h"
 
@@ -42,6 +42,12 @@ void send_reply(const RequestPermit& permit, uint64_t id, pb::SyncReply reply, B
   permit.get_connection().send(MessageType::kPeer, message, Payload::create(std::move(data)));
 }
 
+pb::SyncReply create_unavailable_reply() {
+  pb::SyncReply reply;
+  reply.set_status(pb::SyncReply::UNAVAILABLE);
+  return reply;
+}
+
 pb::SyncReply list_fences(const ServerContext& context, const pb::FenceRequest& request) {
   pb::SyncReply reply;
   for (const pb::GroupEpoch& group : request.groups()) {
@@ -56,16 +62,17 @@ pb::SyncReply list_fences(const ServerContext& context, const pb::FenceRequest& 
   return reply;
 }
 
-pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& request) {
-  pb::SyncReply reply;
+/// Pinned up to `pinned_end`, where the reply ends at the latest.
+pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& request,
+                           ExtentKey pinned_end) {
   if (!can_serve(context, request.group())) {
-    reply.set_status(pb::SyncReply::UNAVAILABLE);
-    return reply;
+    return create_unavailable_reply();
   }
+  pb::SyncReply reply;
   std::vector<Extent> extents;
   uint64_t digest = 0;
   const ExtentKey requested_end = decode_key(request.end());
-  ExtentKey end = requested_end;
+  ExtentKey end = pinned_end;
   const GroupId group = request.group().group();
   const auto add_extent = [&](const Extent& extent) {
     if (extents.size() == kMaxScanExtents) {
@@ -79,7 +86,7 @@ pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& 
   if (request.purpose() == pb::ScanRequest::HIDDEN_EXTENTS) {
     visit_hidden_extents(context, group, decode_key(request.start()), add_extent);
   } else {
-    context.store.visit_extents(group, decode_key(request.start()), requested_end, add_extent);
+    context.store.visit_extents(group, decode_key(request.start()), pinned_end, add_extent);
   }
   encode_key(end, reply.mutable_end());
   if (end == requested_end && digest == request.digest()) {
@@ -95,14 +102,76 @@ pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& 
   return reply;
 }
 
-pb::SyncReply answer_scan(const ServerContext& context, const std::string& sender_name,
-                          const pb::ScanRequest& request) {
-  pb::SyncReply reply = scan_extents(context, request);
-  if (!request.offered_extents().empty() && reply.status() != pb::SyncReply::UNAVAILABLE) {
-    const std::optional<ServerId> sender = find_server(context.maps.get_map(), sender_name);
-    reply.set_lacks_offered_extent(!sender || context.rollbacks.handle_offer(*sender, request));
+/// A scan's reply must not reveal a write that a crash could still undo.
+void send_durable_reply(const ServerContext& context, RequestPermit permit, uint64_t id,
+                        pb::SyncReply reply) {
+  context.store.wait_until_durable(
+      [permit = std::move(permit), id, reply = std::move(reply)]() mutable {
+        send_reply(permit, id, std::move(reply));
+      });
+}
+
+using ReplyCallback = Callback<void(pb::SyncReply)>;
+
+/// Completes `reply` with the result of the offers in `request`.
+void answer_offers(const ServerContext& context,
+                   const std::shared_ptr<InboundConnection>& connection,
+                   const pb::ScanRequest& request, pb::SyncReply reply, ReplyCallback on_done) {
+  const std::optional<ServerId> sender =
+      find_server(context.maps.get_map(), connection->channel->get_peer().name);
+  if (!sender) {
+    reply.set_lacks_offered_extent(true);
+    return on_done(std::move(reply));
   }
-  return reply;
+  std::vector<Extent> extents;
+  std::vector<StoredRange> ranges;
+  for (const pb::Extent& message : request.offered_extents()) {
+    if (is_valid_extent(message)) {
+      const Extent& extent = extents.emplace_back(decode_extent(message));
+      ranges.push_back({request.group().group(), extent.disk, extent.range});
+    }
+  }
+  const auto lacks_extent = std::make_shared<bool>(false);
+  auto offer_part = [=, group = request.group()](size_t index, ByteRange part) {
+    if (!can_serve(context, group)) {
+      return false;
+    }
+    Extent offered = extents[index];
+    offered.range = part;
+    *lacks_extent |= context.rollbacks.handle_offer(*sender, group, offered);
+    return true;
+  };
+  check_pinned_parts(context, {.job_class = JobClass::kRebuild}, connection, std::move(ranges),
+                     std::move(offer_part),
+                     [lacks_extent, reply = std::move(reply),
+                      on_done = std::move(on_done)](bool is_complete) mutable {
+                       reply.set_lacks_offered_extent(*lacks_extent || !is_complete);
+                       on_done(std::move(reply));
+                     });
+}
+
+void answer_scan(const ServerContext& context, const std::shared_ptr<InboundConnection>& connection,
+                 const pb::ScanRequest& request, ReplyCallback on_done) {
+  const KeyRange range{request.group().group(), decode_key(request.start()),
+                       decode_key(request.end())};
+  // The extents in doubt need no pin.
+  if (request.purpose() == pb::ScanRequest::HIDDEN_EXTENTS ||
+      !can_serve(context, request.group())) {
+    return on_done(scan_extents(context, request, range.end));
+  }
+  pin_range(
+      context, {.job_class = JobClass::kRebuild}, connection, {range, kMaxScanExtents},
+      [context, connection, request,
+       on_done = std::move(on_done)](const Result<RangePin>& pin) mutable {
+        if (!pin || !connection->channel) {
+          return on_done(create_unavailable_reply());
+        }
+        pb::SyncReply reply = scan_extents(context, request, pin->range.end);
+        if (request.offered_extents().empty() || reply.status() == pb::SyncReply::UNAVAILABLE) {
+          return on_done(std::move(reply));
+        }
+        answer_offers(context, connection, request, std::move(reply), std::move(on_done));
+      });
 }
 
 Version get_requested_version(const pb::FetchRequest& request) {
@@ -133,13 +202,18 @@ void list_fetched_extents(const BlockStore& store, const pb::FetchRequest& reque
 }
 
 void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
-                 Callback<void(FetchOutcome)> on_done) {
-  pb::SyncReply reply;
-  if (!request.is_repair() && !can_serve(context, request.group())) {
-    reply.set_status(pb::SyncReply::UNAVAILABLE);
-    on_done({std::move(reply)});
-    return;
+                 const Result<RangePin>& pin, Callback<void(FetchOutcome)> on_done) {
+  if (!pin || (!request.is_repair() && !can_serve(context, request.group()))) {
+    return on_done({create_unavailable_reply()});
   }
+  const GroupId group = request.group().group();
+  const ByteRange range{request.offset(), request.length()};
+  if (request.is_awaited() || !request.client_request().empty()) {
+    context.store.recheck_errors(group, request.disk(), range);
+  }
+  pb::SyncReply reply;
+  reply.set_has_unconfirmed_error(
+      context.store.has_unconfirmed_errors(group, request.disk(), range));
   reply.set_map_epoch(has_recorded_store(context) ? context.maps.get_map().epoch() : 0);
   list_fetched_extents(context.store, request, reply);
   auto on_read = [context, request, reply = std::move(reply),
@@ -157,8 +231,6 @@ void fetch_range(const ServerContext& context, const pb::FetchRequest& request,
     }
     on_done({std::move(reply), data.value_or(Buffer())});
   };
-  const GroupId group = request.group().group();
-  const ByteRange range{request.offset(), request.length()};
   if (request.has_session()) {
     context.store.read_version(group, request.disk(), range, get_requested_version(request),
                                std::move(on_read));
@@ -186,15 +258,17 @@ JobTag create_fetch_tag(const ServerContext& context, const pb::FetchRequest& fe
 Result<> answer_sync_request(const ServerContext& context,
                              const std::shared_ptr<InboundConnection>& connection,
                              const pb::SyncRequest& request) {
-  if (request.has_fences() || (request.has_scan() && decode_key(request.scan().start()) <
-                                                         decode_key(request.scan().end()))) {
-    context.store.wait_until_durable(
-        [permit = RequestPermit(connection, kMaxFragmentBytes), id = request.id(),
-         reply = request.has_fences() ? list_fences(context, request.fences())
-                                      : answer_scan(context, connection->channel->get_peer().name,
-                                                    request.scan())]() mutable {
-          send_reply(permit, id, std::move(reply));
-        });
+  if (request.has_fences()) {
+    send_durable_reply(context, {connection, kMaxFragmentBytes}, request.id(),
+                       list_fences(context, request.fences()));
+    return {};
+  }
+  if (request.has_scan() && decode_key(request.scan().start()) < decode_key(request.scan().end())) {
+    answer_scan(context, connection, request.scan(),
+                [context, permit = RequestPermit(connection, kMaxFragmentBytes),
+                 id = request.id()](pb::SyncReply reply) mutable {
+                  send_durable_reply(context, std::move(permit), id, std::move(reply));
+                });
     return {};
   }
   const pb::FetchRequest& fetch = request.fetch();
@@ -202,14 +276,17 @@ Result<> answer_sync_request(const ServerContext& context,
     return make_error(ErrorCode::kInvalidArgument, "sync request {} has an invalid range",
                       request.id());
   }
-  context.device.submit(create_fetch_tag(context, fetch),
-                        std::make_unique<CallbackJob<FetchOutcome>>(
-                            connection, std::bind_front(fetch_range, context, fetch),
-                            [permit = RequestPermit(connection, fetch.length()),
-                             id = request.id()](FetchOutcome outcome) {
-                              send_reply(permit, id, std::move(outcome.reply),
-                                         std::move(outcome.data));
-                            }));
+  context.device.submit(
+      create_fetch_tag(context, fetch),
+      std::make_unique<PinnedCallbackJob<FetchOutcome>>(
+          connection, context.store,
+          create_pin_request(
+              {fetch.group().group(), fetch.disk(), {fetch.offset(), fetch.length()}}),
+          std::bind_front(fetch_range, context, fetch),
+          [permit = RequestPermit(connection, fetch.length()),
+           id = request.id()](FetchOutcome outcome) {
+            send_reply(permit, id, std::move(outcome.reply), std::move(outcome.data));
+          }));
   return {};
 }
 

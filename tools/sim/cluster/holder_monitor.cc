@@ -30,6 +30,7 @@ bool may_be_zeroed(const check::DiskRecord& record, uint64_t offset, Duration is
 ExtentKind get_stored_kind(const ServerNode& server, DiskId disk,
                            const Striping::Location& location) {
   ExtentKind kind = ExtentKind::kZero;
+  const RangePin pin = server.inspect_range(create_key_range(location.group, disk, location.range));
   server.get_role().get_store()->visit_extents(location.group, {disk, location.range.offset},
                                                {disk, location.range.end()},
                                                [&](const Extent& extent) {

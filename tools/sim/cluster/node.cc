@@ -65,6 +65,12 @@ void ServerNode::crash(CrashKind kind) {
   }
 }
 
+RangePin ServerNode::inspect_range(const KeyRange& range) const {
+  return const_cast<BlockStore*>(get_role().get_store())
+      ->inspect_range(
+          range, [this](ByteRange pages) { return device.read_now(pages.offset, pages.length); });
+}
+
 void ServerNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
   storage_ = (foreign_device != nullptr ? *foreign_device : device).open(process);
   config.get_cpu_time = config.get_busy_time = bind_busy_time(process);

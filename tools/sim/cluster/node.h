@@ -98,6 +98,8 @@ class ServerNode final : public RoleNode<StorageServer, ServerConfig> {
 
   void crash(CrashKind kind = CrashKind::kProcessExit) override;
   bool is_serving() const { return is_running() && service->is_serving(); }
+  /// Pins all of `range` in the open store at once, for a check that bypasses the server.
+  RangePin inspect_range(const KeyRange& range) const;
 
   SimDevice device;
   /// Optional. The next process opens this device instead, as if the device names had changed.

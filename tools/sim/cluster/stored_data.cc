@@ -2,6 +2,8 @@
 
 #include "placement/striping.h"
 #include "sim/cluster/last_commit.h"
+#include "store/index/page_file.h"
+#include "store/index/run_node.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -13,6 +15,8 @@ bool read_copy(SimCluster& cluster, SimDisk& disk, const ServerNode& server, uin
   }
   Simulation& simulation = cluster.get_simulation();
   const auto result = std::make_shared<std::optional<Result<Buffer>>>();
+  const RangePin pin =
+      server.inspect_range(create_key_range(location.group, disk.get_id(), location.range));
   const_cast<BlockStore*>(server.get_role().get_store())
       ->read(location.group, disk.get_id(), location.range,
              [result](Result<Buffer> data) { *result = std::move(data); });
@@ -95,6 +99,15 @@ std::vector<ByteRange> list_log_tail(const SimDevice& device) {
         visit_records(records->span(), read_superblock(device).geometry, add_blocks).has_value());
   }
   return ranges;
+}
+
+std::vector<uint64_t> list_index_nodes(const SimDevice& device) {
+  std::vector<uint64_t> offsets = device.list_page_offsets();
+  std::erase_if(offsets, [&](uint64_t offset) {
+    return !store::decode_node(device.read_now(offset, store::kPagePayloadBytes).span(), UINT32_MAX,
+                               {});
+  });
+  return offsets;
 }
 
 void corrupt_sector(SimDevice& device, const StoredSector& sector) {

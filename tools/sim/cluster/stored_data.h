@@ -28,6 +28,8 @@ void set_commit_unreadable(SimDevice& device, uint64_t offset, bool is_unreadabl
 /// Returns device ranges of the log's last commit or seal: its header with the first records, all
 /// of it, and then each of its blocks.
 std::vector<ByteRange> list_log_tail(const SimDevice& device);
+/// Returns the device offsets of the index nodes that have one page, in live runs or not.
+std::vector<uint64_t> list_index_nodes(const SimDevice& device);
 /// Flips one bit. `list_stored_sectors` omits the sector afterwards.
 void corrupt_sector(SimDevice& device, const StoredSector& sector);
 

@@ -11,6 +11,7 @@
 #include "frontend/request.h"
 #include "placement/merge.h"
 #include "placement/voluntary_eviction.h"
+#include "sim/cluster/slow_index_store.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
 
@@ -56,19 +57,46 @@ ClusterOptions choose_cluster(Random& random, uint64_t seed) {
   return options;
 }
 
+ClusterOptions choose_index(ClusterOptions options, uint64_t seed) {
+  if (seed < kFirstIndexSeed) {
+    return options;
+  }
+  Random random(options.seed);
+  options.server.migrates_store = true;
+  if (random.generate_bool(0.6)) {
+    const SlowIndexOptions slow_index{
+        .miss_probability = random.generate_fraction(),
+        .load_delay = {20us, 200us * (1 << random.generate_below(7))},
+        .migration_delay = random.generate_bool(0.3) ? random.generate_duration({0s, 20s}) : 0s};
+    options.server.wrap_store = [slow_index](EventLoop& loop, std::unique_ptr<BlockStore> store) {
+      return create_slow_index_store(loop, std::move(store), slow_index);
+    };
+  }
+  if (random.generate_bool(0.8)) {
+    options.server.index_options = {
+        .cache_bytes = uint64_t{1} << random.generate_between(10, 16),
+        .max_checkpoint_interval_bytes = 128 * kKiB << random.generate_below(4),
+        .node_limits = random.generate_bool(0.5) ? NodeLimits{16, 3} : NodeLimits()};
+  }
+  return options;
+}
+
 class SeedRun {
  public:
   explicit SeedRun(uint64_t seed)
       : random_(seed),
-        cluster_(choose_cluster(random_, seed)),
-        has_migrations_(seed >= kFirstMigrationSeed) {
+        cluster_(choose_index(choose_cluster(random_, seed), seed)),
+        has_migrations_(seed >= kFirstMigrationSeed && (seed < kFirstIndexSeed || seed % 4 >= 2)) {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       guests_.emplace_back(cluster_, random_.generate());
     }
   }
 
   SeedResult execute() {
-    if (random_.generate_bool(0.04)) {
+    // Small leaves take more space than a full store has.
+    if (random_.generate_bool(0.04) &&
+        cluster_.get_options().server.index_options.node_limits.entry_count ==
+            NodeLimits().entry_count) {
       fill_pool();
     }
     const bool is_single_fault = filler_ == nullptr && random_.generate_bool(0.15);

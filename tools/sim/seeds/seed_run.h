@@ -15,6 +15,10 @@ inline constexpr uint64_t kFirstMigrationSeed = 1'000'000;
 /// others, the socket holder ends too.
 inline constexpr uint64_t kFirstRetentionSeed = 30'000'000;
 
+/// From this seed on, the stores have format 2, mostly with a tiny cache. Half of them have
+/// live migrations.
+inline constexpr uint64_t kFirstIndexSeed = 1'000'000'000;
+
 struct SeedResult {
   /// Empty if the run passed.
   std::vector<std::string> violations;

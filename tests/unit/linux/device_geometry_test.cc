@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/types.h"
+
 namespace flowdisk {
 namespace {
 

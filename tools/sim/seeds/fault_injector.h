@@ -137,6 +137,7 @@ class FaultInjector {
   bool corrupt_partial_write();
   bool damage_last_commit();
   bool make_page_unreadable();
+  bool make_index_unreadable(ServerNode& server);
   bool fail_reads();
   bool swap_devices();
   bool wipe_device();

@@ -42,6 +42,8 @@ gets exactly that rank before its first request, whatever its process. This can 
 - `WriteAccess.NoOrderOfRestartsTransfersAndReconnectionsChangesIt` searches the histories of three processes and nine kinds of steps until it finds no new state (8,405 states), against a model without restarts.
 - `tests/e2e/test_write_access.py` runs 8 sequences of stops, crashes, and paused or killed holders on real processes, each with 8 disks: both protocols for either connection, and the newer write before or after the first restart.
   All 8 fail with 0.2.1.
+- The history recorder, 60 s per run on a busy machine, found no violation at seeds 901 (restore), 904 (shared) and 5103 with the final rules, before the holder kept NBD connections.
+  Of four runs of the profile `hosts` (seeds 7301 to 7304; only the last with the final rules), three had one violation: 96 or 192 bytes per server that a purge had not freed. That is not traced.
 
 ## Cost and limits
 
@@ -49,4 +51,5 @@ gets exactly that rank before its first request, whatever its process. This can 
 - A restart of the agent no longer repairs a VM whose write access a tool has taken. That repair was the bug.
 - A process that closes its connection while no agent runs, and then opens a new one on purpose, counts as reconnecting once.
 - An NBD reconnection of a process outside the agent's PID namespace cannot be recognized, and counts as new. Its name matches every process of its user, so an entry could lock out the next VM, and would never expire.
+  This stays a known issue with an expected failure. The inode of `SO_PEERPIDFD` might identify such a process on recent kernels; that was not tried.
 - If the socket directory is unwritable and the agent crashes within 0.5 s of a change, that change is lost.

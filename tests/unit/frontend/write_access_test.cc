@@ -8,6 +8,7 @@
 #include "frontend/request.h"
 #include "sim/runtime/process.h"
 #include "sim/runtime/write_access_store.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::frontend {
 namespace {
@@ -242,13 +243,15 @@ TEST(WriteAccess, NewConnectionOutranksAHeldOneOfItsProcess) {
   EXPECT_FALSE(agent.write_sector(agent.connect("vm", rank)));
 }
 
-TEST(WriteAccess, ReaderThatReconnectsFirstLeavesTheAccessToTheWriterOfItsProcess) {
-  Agent agent;
-  agent.connect("vm");
-  ASSERT_TRUE(agent.write_sector(agent.connect("vm")));
-  agent.restart();
-  agent.connect("vm");
-  EXPECT_TRUE(agent.write_sector(agent.connect("vm")));
+TEST(WriteAccess, WriterKeepsItBesideAReaderOfItsProcessInEitherOrderOfReconnections) {
+  for (const size_t writer_index : {0, 1}) {
+    Agent agent;
+    agent.connect("vm");
+    ASSERT_TRUE(agent.write_sector(agent.connect("vm")));
+    agent.restart();
+    const std::array reconnections{&agent.connect("vm"), &agent.connect("vm")};
+    EXPECT_TRUE(agent.write_sector(*reconnections.at(writer_index)));
+  }
 }
 
 TEST(WriteAccess, ProcessThatHasReplacedItsConnectionCanReplaceItAgain) {
@@ -312,6 +315,28 @@ TEST(WriteAccess, NewConnectionOutranksATransferredOneAfterALossOfTheState) {
   agent.restart();
   EXPECT_TRUE(agent.write_sector(agent.connect("tool")));
   EXPECT_FALSE(agent.write_sector(agent.connect("vm", rank)));
+}
+
+TEST(WriteAccess, NbdReconnectionFromAnotherPidNamespaceDoesNotRegainIt) {
+  const std::string pattern = "any:user:1000:boot";
+  Agent agent;
+  ASSERT_TRUE(agent.write_sector(agent.connect(pattern, std::nullopt, Protocol::kNbd)));
+  ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
+  agent.restart();
+  sim::expect_unless_open_bug(
+      "VM-54", agent.write_sector(agent.connect(pattern, std::nullopt, Protocol::kNbd)),
+      testing::IsFalse());
+}
+
+TEST(WriteAccess, OnlyOneOfTheFormerWritersOfAProcessCanWriteAfterTheirReconnections) {
+  Agent agent;
+  ASSERT_TRUE(agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)));
+  ASSERT_TRUE(agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)));
+  agent.restart();
+  ASSERT_TRUE(agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)));
+  sim::expect_unless_open_bug("VM-54",
+                              agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)),
+                              testing::IsFalse());
 }
 
 TEST(WriteAccess, StateOmitsExitedAndUnidentifiedProcesses) {

@@ -21,7 +21,7 @@ constexpr Duration kPortReleaseTimeout = 5s;
 
 struct flock describe_exclusive_lock() { return {.l_type = F_WRLCK, .l_whence = SEEK_SET}; }
 
-/// Runs between fork and exec, so it makes async-signal-safe calls only.
+/// Runs between vfork and exec, so it makes async-signal-safe calls only.
 [[noreturn]] void execute_detached(const char* program, const char* role, const char* config_path,
                                    const char* log_path, const char* lock_path) {
   setsid();
@@ -79,8 +79,10 @@ void LocalNode::spawn() const {
   const Path program = std::filesystem::read_symlink("/proc/self/exe");
   const std::string role(get_role_name(get_role()));
   const Path config_path = config_.directory / "node.toml";
-  int exec_pipe[2];
-  const pid_t pid = pipe2(exec_pipe, O_CLOEXEC) == 0 ? fork() : -1;
+  // Returns once the child has taken the lock and called exec, or has failed. `fork` would copy the
+  // page tables for the configurations of all nodes, and `posix_spawn` cannot take a lock.
+  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
+  const pid_t pid = vfork();
   if (pid < 0) {
     throw Failure("cannot start node '{}': {}", get_name(), describe_errno());
   }
@@ -88,10 +90,7 @@ void LocalNode::spawn() const {
     execute_detached(program.c_str(), role.c_str(), config_path.c_str(), log_path_.c_str(),
                      lock_path_.c_str());
   }
-  // End of file arrives when the child has taken the lock and called exec, or has failed.
-  close(exec_pipe[1]);
-  char byte = 0;
-  std::ignore = read(FileDescriptor(exec_pipe[0]).get(), &byte, 1);
+  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
 }
 
 void LocalNode::wait_until_started() const {

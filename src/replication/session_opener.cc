@@ -1,7 +1,6 @@
 #include "replication/session_opener.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/byte_ranges.h"
 #include "base/safety_rule.h"
@@ -12,17 +11,18 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kOpenInterval = 50ms;
+/// A server that refuses opens accepts them once it has joined, which also ends the back-off.
+constexpr int kMaxBackoffExponent = 4;
 
 }  // namespace
 
 SessionOpener::SessionOpener(PoolView& pool, DiskId disk, Session session, const std::string& token,
                              Callbacks callbacks)
-    : pool_(pool), callbacks_(std::move(callbacks)), unfenced_groups_(pool.map->groups_size()) {
+    : pool_(pool), callbacks_(std::move(callbacks)), is_fenced_(pool.map->groups_size()) {
   request_.set_disk(disk);
   encode_session(session, request_.mutable_session());
   request_.set_token(token);
   request_.set_pool_id(pool.map->pool_id());
-  std::iota(unfenced_groups_.begin(), unfenced_groups_.end(), 0);
   review_timer_.start_soon();
 }
 
@@ -44,14 +44,45 @@ void SessionOpener::reopen(ServerId server) {
 void SessionOpener::review() {
   servers_.resize(pool_.map->servers_size());
   for (ServerId server = 0; server < servers_.size(); ++server) {
-    if (servers_[server].incarnation != pool_.map->servers(server).incarnation()) {
+    ServerProgress& progress = servers_[server];
+    // A new map decides again which opens its groups need.
+    if ((std::exchange(progress.must_send, false) && !has_new_map_) ||
+        progress.incarnation != pool_.map->servers(server).incarnation()) {
       send_open(server);
     }
   }
-  std::erase_if(unfenced_groups_, [this](GroupId group) { return check_group(group); });
+  for (const GroupId group : collect_changed_groups()) {
+    check_group(group);
+  }
 }
 
-bool SessionOpener::check_group(GroupId index) {
+std::vector<GroupId> SessionOpener::collect_changed_groups() {
+  const bool has_new_map = std::exchange(has_new_map_, false);
+  std::vector<GroupId> groups;
+  for (ServerProgress& progress : servers_) {
+    const bool has_new_reply = std::exchange(progress.has_new_reply, false);
+    if (has_new_map || unfenced_count_ == 0) {
+      progress.groups = std::vector<GroupId>();
+    } else if (has_new_reply) {
+      std::ranges::copy_if(progress.groups, std::back_inserter(groups),
+                           [this](GroupId group) { return !is_fenced_[group]; });
+    }
+  }
+  for (GroupId group = 0; has_new_map && unfenced_count_ > 0 && group < is_fenced_.size();
+       ++group) {
+    if (!is_fenced_[group]) {
+      groups.push_back(group);
+      for (const pb::Member& member : pool_.map->groups(group).members()) {
+        servers_[member.server()].groups.push_back(group);
+      }
+    }
+  }
+  std::ranges::sort(groups);
+  groups.erase(std::ranges::unique(groups).begin(), groups.end());
+  return groups;
+}
+
+void SessionOpener::check_group(GroupId index) {
   const pb::Group& group = pool_.map->groups(index);
   int fenced_count = 0;
   for (const pb::Member& member : group.members()) {
@@ -67,7 +98,7 @@ bool SessionOpener::check_group(GroupId index) {
     }
   }
   if (fenced_count < (is_enforced(SafetyRule::kFenceAllMembers) ? group.members_size() : 1)) {
-    return false;
+    return;
   }
   std::vector<ByteRange> ranges;
   for (const pb::Member& member : group.members()) {
@@ -79,7 +110,8 @@ bool SessionOpener::check_group(GroupId index) {
   fence_time_ = pool_.loop.now();
   witnesses_.erase(index);
   callbacks_.on_group_fenced(index, merge_ranges(std::move(ranges)));
-  return true;
+  is_fenced_[index] = true;
+  --unfenced_count_;
 }
 
 Time SessionOpener::compute_cutoff_time(GroupId index) const {
@@ -118,14 +150,22 @@ Time SessionOpener::compute_cutoff_time(GroupId index) const {
 void SessionOpener::send_open(ServerId server) {
   ServerProgress& progress = servers_[server];
   const pb::ServerEntry& entry = pool_.map->servers(server);
-  if (progress.call != 0 || !entry.is_up()) {
+  if (std::exchange(progress.refusing_incarnation, entry.incarnation()) != entry.incarnation() ||
+      !entry.is_up()) {
+    progress.refusal_count = 0;
+  }
+  if (progress.call != 0 || progress.must_send || !entry.is_up()) {
     return;
   }
-  if (pool_.loop.now() < progress.earliest_send_time) {
-    review_timer_.start_no_later_than(progress.earliest_send_time);
+  const Time earliest_time =
+      progress.send_time +
+      kOpenInterval * (1 << std::clamp(progress.refusal_count - 1, 0, kMaxBackoffExponent));
+  if (pool_.loop.now() < earliest_time) {
+    progress.must_send = true;
+    review_timer_.start_no_later_than(earliest_time);
     return;
   }
-  progress.earliest_send_time = pool_.loop.now() + kOpenInterval;
+  progress.send_time = pool_.loop.now();
   progress.call = pool_.links[server]->send_open(
       request_, std::bind_front(&SessionOpener::handle_reply, this, server, entry.incarnation()));
 }
@@ -135,6 +175,9 @@ void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
   ServerProgress& progress = servers_[server];
   progress.call = 0;
   review_timer_.start_soon();
+  progress.has_new_reply = reply.status() == pb::OpenReply::OK;
+  progress.must_send = !progress.has_new_reply;
+  progress.refusal_count = progress.has_new_reply ? 0 : progress.refusal_count + 1;
   if (reply.status() == pb::OpenReply::FENCED) {
     callbacks_.on_refused(decode_session(reply.fence()));
   } else if (reply.status() == pb::OpenReply::OK) {
@@ -151,7 +194,7 @@ void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
     progress.reply_epoch = reply.map_epoch();
     progress.in_doubt_ranges.clear();
     for (const pb::InDoubtRange& range : reply.in_doubt_ranges()) {
-      if (std::ranges::binary_search(unfenced_groups_, range.group())) {
+      if (range.group() < is_fenced_.size() && !is_fenced_[range.group()]) {
         progress.in_doubt_ranges.emplace(range.group(), ByteRange{range.offset(), range.length()});
       }
     }

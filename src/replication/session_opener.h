@@ -23,12 +23,15 @@ class SessionOpener {
                 Callbacks callbacks);
   ~SessionOpener();
 
-  void handle_map() { review_timer_.start_soon(); }
+  void handle_map() {
+    has_new_map_ = true;
+    review_timer_.start_soon();
+  }
   /// Opens the session again on a server that does not know it.
   void reopen(ServerId server);
   /// See `DiskSession::get_fence_delay`.
   Duration get_fence_delay() const {
-    return unfenced_groups_.empty() ? fence_time_ - cutoff_time_ : Duration::zero();
+    return unfenced_count_ == 0 ? fence_time_ - cutoff_time_ : Duration::zero();
   }
 
  private:
@@ -46,7 +49,16 @@ class SessionOpener {
     Time fence_time;
     /// The latest process that has opened no other session of the disk before this one.
     uint64_t first_open_incarnation = 0;
-    Time earliest_send_time;
+    Time send_time = Time::min();
+    /// The `RETRY_LATER` replies in a row, and the process that the map named for them.
+    int refusal_count = 0;
+    uint64_t refusing_incarnation = 0;
+    /// An open is due as soon as the back-off allows.
+    bool must_send = false;
+    /// `groups` has not been checked since the latest successful reply.
+    bool has_new_reply = false;
+    /// Those of which the server is a member, and that were unfenced when the map arrived.
+    std::vector<GroupId> groups;
   };
 
   /// A full copy that has fenced before the other members of its group.
@@ -57,7 +69,9 @@ class SessionOpener {
   };
 
   void review();
-  bool check_group(GroupId index);
+  /// Returns the unfenced groups that a new map or reply may have changed, ascending.
+  std::vector<GroupId> collect_changed_groups();
+  void check_group(GroupId index);
   /// Returns since when `index`, which has just been fenced, has accepted no write and confirmed no
   /// read lease for an earlier session (journal/FAIL-19-limit-wait-after-start-timeout.md).
   Time compute_cutoff_time(GroupId index) const;
@@ -68,7 +82,10 @@ class SessionOpener {
   pb::OpenRequest request_;
   Callbacks callbacks_;
   std::vector<ServerProgress> servers_;
-  std::vector<GroupId> unfenced_groups_;
+  /// Indexed by group.
+  std::vector<bool> is_fenced_;
+  size_t unfenced_count_ = is_fenced_.size();
+  bool has_new_map_ = true;
   std::map<GroupId, Witness> witnesses_;
   /// The maxima over the fenced groups.
   Time fence_time_;

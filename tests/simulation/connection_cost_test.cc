@@ -1,6 +1,7 @@
 // What a host's connections cost while it is idle, and when many hosts connect at once (GROW-1).
 #include <gmock/gmock.h>
 
+#include "protocol/client.pb.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -123,6 +124,35 @@ TEST_F(CostlyHandshakes, HostsThatStartBeforeTheServersTryFewForwarders) {
   restart_hosts(cluster);
   // Two per host and second, and the manager.
   EXPECT_LE(count_handshakes(cluster, [&] { cluster.run_for(5s); }), kHostCount * (2 * 5 + 1));
+}
+
+TEST(PoolRestart, ASessionBacksOffWhileTheServersRefuseIt) {
+  SimCluster cluster({.host_count = 1});
+  SimDisk& disk = cluster.add_disk();
+  cluster.get_host(0).crash();
+  for (ServerNode* server : cluster.get_servers()) {
+    server->crash();
+  }
+  // A server that hears no peer stays in its start for seconds.
+  ServerNode& server = cluster.get_server(0);
+  int open_count = 0;
+  server.frame_filter = [&open_count](const Identity&, const Frame& frame) {
+    pb::ClientMessage message;
+    open_count +=
+        frame.type == MessageType::kClient && frame.parse(message) && message.has_open_request();
+    return kDeliverFrame;
+  };
+  server.start();
+  cluster.get_host(0).start();
+  cluster.run_for(4s);
+  server.frame_filter = nullptr;
+  ASSERT_FALSE(server.is_serving());
+  EXPECT_THAT(open_count, testing::AllOf(testing::Gt(3), testing::Lt(12)));
+
+  for (ServerNode* other : cluster.get_servers()) {
+    other->start();
+  }
+  EXPECT_TRUE(disk.write_range({0, kMiB}));
 }
 
 TEST(NetworkLoss, StallsNoHostForASecondAlthoughAllHandshakesWouldTakeLonger) {

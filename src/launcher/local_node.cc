@@ -81,7 +81,7 @@ void LocalNode::spawn() const {
   const Path config_path = config_.directory / "node.toml";
   // Returns once the child has taken the lock and called exec, or has failed. `fork` would copy the
   // page tables for the configurations of all nodes, and `posix_spawn` cannot take a lock.
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
+  // NOLINTBEGIN(bugprone-unsafe-functions, clang-analyzer-*fork)
   const pid_t pid = vfork();
   if (pid < 0) {
     throw Failure("cannot start node '{}': {}", get_name(), describe_errno());
@@ -90,7 +90,7 @@ void LocalNode::spawn() const {
     execute_detached(program.c_str(), role.c_str(), config_path.c_str(), log_path_.c_str(),
                      lock_path_.c_str());
   }
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork, clang-analyzer-unix.Vfork)
+  // NOLINTEND(bugprone-unsafe-functions, clang-analyzer-*fork)
 }
 
 void LocalNode::wait_until_started() const {

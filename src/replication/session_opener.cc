@@ -92,8 +92,8 @@ void SessionOpener::check_group(GroupId index) {
       send_open(member.server());
     } else if (reply_epoch <= pool_.map->epoch()) {
       ++fenced_count;
-      if (is_full_copy(member)) {
-        witnesses_.try_emplace(index, member.server(), member.join_epoch(), pool_.loop.now());
+      if (!witnesses_[index] && is_full_copy(member)) {
+        witnesses_[index] = {member.server(), member.join_epoch(), pool_.loop.now()};
       }
     }
   }
@@ -108,19 +108,19 @@ void SessionOpener::check_group(GroupId index) {
   }
   cutoff_time_ = std::max(cutoff_time_, compute_cutoff_time(index));
   fence_time_ = pool_.loop.now();
-  witnesses_.erase(index);
   callbacks_.on_group_fenced(index, merge_ranges(std::move(ranges)));
   is_fenced_[index] = true;
-  --unfenced_count_;
+  if (--unfenced_count_ == 0) {
+    witnesses_ = decltype(witnesses_)();
+  }
 }
 
 Time SessionOpener::compute_cutoff_time(GroupId index) const {
   const Time now = pool_.loop.now();
-  const auto entry = witnesses_.find(index);
-  if (entry == witnesses_.end()) {
+  if (!witnesses_[index]) {
     return now;
   }
-  const Witness& witness = entry->second;
+  const Witness& witness = *witnesses_[index];
   const pb::Member* member = find_member(pool_.map->groups(index), witness.server);
   const ServerProgress& report = servers_[witness.server];
   if (member == nullptr || member->join_epoch() != witness.join_epoch ||

@@ -86,7 +86,8 @@ class SessionOpener {
   std::vector<bool> is_fenced_;
   size_t unfenced_count_ = is_fenced_.size();
   bool has_new_map_ = true;
-  std::map<GroupId, Witness> witnesses_;
+  /// Indexed by group. Empty once all are fenced.
+  std::vector<std::optional<Witness>> witnesses_{is_fenced_.size()};
   /// The maxima over the fenced groups.
   Time fence_time_;
   Time cutoff_time_;

@@ -131,27 +131,28 @@ TEST(PoolRestart, ASessionBacksOffWhileTheServersRefuseIt) {
   SimDisk& disk = cluster.add_disk();
   cluster.get_host(0).crash();
   for (ServerNode* server : cluster.get_servers()) {
-    server->crash();
+    server->restart();
   }
-  // A server that hears no peer stays in its start for seconds.
   ServerNode& server = cluster.get_server(0);
+  bool is_listening = false;
   int open_count = 0;
-  server.frame_filter = [&open_count](const Identity&, const Frame& frame) {
+  server.frame_filter = [&](const Identity&, const Frame& frame) {
+    is_listening = true;
     pb::ClientMessage message;
     open_count +=
         frame.type == MessageType::kClient && frame.parse(message) && message.has_open_request();
     return kDeliverFrame;
   };
-  server.start();
+  ASSERT_TRUE(cluster.wait_until([&] { return is_listening; }));
+  // The servers have the map, and cannot join.
+  cluster.get_metadata().set_available(false);
   cluster.get_host(0).start();
   cluster.run_for(4s);
   server.frame_filter = nullptr;
   ASSERT_FALSE(server.is_serving());
   EXPECT_THAT(open_count, testing::AllOf(testing::Gt(3), testing::Lt(12)));
 
-  for (ServerNode* other : cluster.get_servers()) {
-    other->start();
-  }
+  cluster.get_metadata().set_available(true);
   EXPECT_TRUE(disk.write_range({0, kMiB}));
 }
 

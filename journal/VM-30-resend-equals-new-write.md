@@ -40,7 +40,7 @@ The allocator takes the lowest free extent, so a steady load causes no page faul
 - **The exit path frees buffers.** After `SIGTERM` the destructors release every payload, and the allocator would punch holes into them. It is frozen first.
 - **An agent of 0.2.1 must be told from one that has just died.** A separate socket for transfers cannot do that without a race. The transfer therefore uses the NBD socket,
   where only an old agent sends a greeting.
-- **Unread replies** now survive too, so the next agent charges them to the limit.
+- **Unread replies** now survive too, so the next agent charges them to the limit. Without that, a client that continued after the restart got 800 units in a window of 500.
 - **The agent's own closes** had the same anomaly without any restart. It evicts a paused client whose replies hold memory or a part of the limit, and discarded the replies
   to its writes. It now keeps a writer that has an unconfirmed write. The price: that connection's memory, up to 64 MiB, leaves the disk's budget so that readers continue, and its queued replies cannot be recalled, like
   those in a ring. Holding them back and passing them through the limiter again would avoid the second; it is not built.
@@ -49,6 +49,22 @@ The allocator takes the lowest free extent, so a steady load causes no page faul
   against a bound of 416 (`unread_replies_exceed_memory_bound.py`). The connection now gets one slice of the file per reply.
 - A client now waits while no agent runs, also in `NBD_CMD_DISC`. Two tests hung, because they had relied on the close. They now kill the holder too.
 
+
+## Cost
+
+`benchmarks/front_end_cpu.py --protocol nbd --seconds 3`, on an idle virtual machine with 32 AMD EPYC cores, with stores on tmpfs and verified data. Four alternating runs of each commit.
+The figures are the agent's CPU time per request in microseconds: median (range). fc0b91b also has the other changes since 004b6fa; this one was not measured by itself.
+
+| Job | 004b6fa | fc0b91b | Change |
+| --- | --- | --- | --- |
+| 8 KiB read, depth 1 | 118 (111 to 126) | 125 (123 to 128) | +6%, within the first range |
+| 8 KiB read, depth 16 | 32.7 (29.3 to 33.2) | 32.9 (31.0 to 37.3) | none |
+| 8 KiB write, depth 16 | 50.1 (45.7 to 53.7) | 48.3 (47.4 to 53.6) | none |
+| 1 MiB read, depth 8 | 1,486 (1,410 to 1,700) | 1,667 (1,574 to 1,767) | +12%; 916 against 847 MiB/s |
+| 1 MiB write, depth 8 | 2,638 (2,440 to 2,735) | 2,754 (2,661 to 2,829) | +4%; 472 against 456 MiB/s |
+
+The 180 us of a large read agree with one copy of 1 MiB. Two steps would remove copies, and neither is built: decode the servers' replies directly into the output blocks, and
+receive a large payload directly into its extent.
 
 ## Tests
 

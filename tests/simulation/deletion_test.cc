@@ -1,4 +1,5 @@
 // Deleted disks keep their data until they are purged, and every change of a disk leaves an event.
+#include "manager/catalog/catalog_keys.h"
 #include "manager/catalog/event_log.h"
 #include "placement/striping.h"
 #include "server/requests/extent_merge.h"
@@ -89,6 +90,24 @@ TEST_F(Deletion, RecoveryRestoresTheDataAndPolicyUnderAnotherLeader) {
   ASSERT_TRUE(cluster.attach_disk(disk, 1));
   EXPECT_TRUE(disk.get_client().execute_request(check::RequestType::kRead, {0, kMiB}));
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+// The servers keep the highest one, and a metadata restore compares it with that of a migration.
+TEST_F(Deletion, RecoveryKeepsTheMigrationEpoch) {
+  const auto get_migration_epoch = [this] {
+    pb::DiskRecord record;
+    EXPECT_TRUE(record.ParseFromString(
+        cluster.get_metadata().find_entry(make_key(kDiskPrefix, "vm")).value().value));
+    return record.migration_epoch();
+  };
+  SimDisk& disk = cluster.add_disk({.name = "vm"});
+  call_api("POST", "/v1/disks/vm/attach", {{"host", "host-1"}, {"migrate", true}});
+  call_api("POST", "/v1/disks/vm/detach", {{"host", "host-1"}});
+  const uint32_t epoch = get_migration_epoch();
+  ASSERT_GT(epoch, 0);
+  delete_disk(disk);
+  call_api("POST", "/v1/deleted-disks/vm/recover");
+  EXPECT_GE(get_migration_epoch(), epoch);
 }
 
 TEST_F(Deletion, DiskIsPurgedAtTheEndOfItsRetention) {

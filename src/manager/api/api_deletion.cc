@@ -91,6 +91,7 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_attach_epoch(deleted->attach_epoch());
   disk.set_attach_epoch_floor(deleted->attach_epoch_floor());
   disk.set_deletion_count(deleted->deletion_count());
+  disk.set_migration_epoch(deleted->migration_epoch());
   disk.set_revocation_sequence(deleted->revocation_sequence());
   *disk.mutable_fenced_hosts() = deleted->fenced_hosts();
   disk.set_has_libvirt_domain(deleted->has_libvirt_domain());

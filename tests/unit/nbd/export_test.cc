@@ -292,6 +292,7 @@ TEST_F(ExportTest, KeepsAStalledWriterThatWouldResendAWriteAndServesTheOthers) {
   reader.send_request(Command::kRead, 1, {0, 4 * kMiB});
   EXPECT_EQ(complete_requests_for(3 * kStallTimeout), 4 * kMiB);
   EXPECT_EQ(reader.receive_reply(10ms), (SimpleReply{1, 0}));
+  ASSERT_EQ(server.get_connection_count(), 2);
   // Nor does the limit close it.
   const_cast<frontend::Client*>(registry.get_writer())->recall_replies();
   writer.connection->set_reading(true);

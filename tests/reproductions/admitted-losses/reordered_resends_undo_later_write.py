@@ -4,7 +4,7 @@
 W1 crosses a stripe boundary, and its second half waits for a paused server. A read sees its first
 half. W2, to that sector, waits for W1. The agent crashes, and QEMU resends W2 before W1.
 
---control does not crash the agent.
+QEMU resends only with --kill-holder. --control does not crash the agent.
 """
 
 import os
@@ -35,7 +35,7 @@ def main(is_control):
         client.execute_command(f"aio_write -q -P 2 {offset} 512")
         time.sleep(0.1)
         if not is_control:
-            pool.control("kill", "host-0")
+            pool.kill_agent("host-0")
         os.kill(process_ids[slow_server], signal.SIGCONT)
         pool.control("start", "host-0")
         client.execute_command("aio_flush")

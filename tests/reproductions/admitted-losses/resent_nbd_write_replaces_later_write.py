@@ -5,7 +5,7 @@ W1 crosses a stripe boundary, and its second half waits for a paused server. A r
 half. W2 overwrites that sector and is acknowledged. The agent crashes, QEMU reconnects and resends
 W1.
 
---control does not crash the agent.
+QEMU resends only with --kill-holder. --control does not crash the agent.
 """
 
 import os
@@ -36,7 +36,7 @@ def main(is_control):
         client.execute_command(f"write -P 2 {offset} 512")
         values.append(client.read_byte(offset))
         if not is_control:
-            pool.control("kill", "host-0")
+            pool.kill_agent("host-0")
         os.kill(process_ids[slow_server], signal.SIGCONT)
         pool.control("start", "host-0")
         client.execute_command("aio_flush")

@@ -60,7 +60,10 @@ def run_test(arguments):
             cluster.control("start", "host-0")
         error = source.receive_reply()[1]
         value = connect_with_retries(source_path).read_data(0, 512)[:1].decode()
-    return value != "2", f"expected the acknowledged write 2, got {value}; write 1 got errno {error}"
+    return (
+        value != "2",
+        f"expected the acknowledged write 2, got {value}; write 1 got errno {error}",
+    )
 
 
 run_main(

@@ -44,6 +44,8 @@ HOST_FAULTS = (
     "host_partition",
     "host_doubt",
 )
+# The agent ends together with its socket holder, so that its clients must reconnect.
+HOLDER_FAULT = "host_holder"
 CONTROL_FAULTS = ("manager", "managers", "coordinator", "etcd", "reset", "clock")
 
 
@@ -381,6 +383,16 @@ class FaultInjector:
                     )
                     self.hold_fault(rng)
                     self.pool.control_nodes("restore-path", host)
+            elif fault == HOLDER_FAULT:
+                [process_id] = [
+                    node["pid"] for node in self.pool.list_nodes() if node["name"] == host
+                ]
+                holders = psutil.Process(process_id).children()
+                with self.disable_nodes("kill", [host]):
+                    for holder in holders:
+                        with contextlib.suppress(psutil.NoSuchProcess):
+                            holder.kill()
+                    self.hold_fault(rng)
             elif verb == "partition":
                 targets = rng.sample(
                     self.nodes["server"], rng.randint(1, len(self.nodes["server"]) - 1)
@@ -474,7 +486,7 @@ class FaultInjector:
             threading.Thread(target=self.inject_faults, args=arguments, daemon=True)
             for arguments in (
                 (SERVER_FAULTS, self.inject_server_fault, pause),
-                (HOST_FAULTS, self.inject_host_fault, pause * 1.5),
+                ((*HOST_FAULTS, HOLDER_FAULT), self.inject_host_fault, pause * 1.5),
                 (CONTROL_FAULTS, self.inject_control_fault, pause * 4),
             )
         ]

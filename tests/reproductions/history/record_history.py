@@ -57,6 +57,12 @@ PROFILES = {
         faults="clock,clock,clock,manager,kill,pause,crash,host_kill,host_wipe,host_doubt", pause=3
     ),
     "hosts": dict(faults=",".join(HOST_FAULTS) + ",reset,manager,coordinator", pause=2),
+    "restarts": dict(
+        faults="host_kill,host_kill,host_stop,host_doubt,host_holder,host_holder,kill,pause",
+        actions="backup,backup,reconnect,migrate",
+        pause=2,
+        long_share=0,
+    ),
     "membership": dict(faults="replace,drain,wipe,rollback,kill,host_doubt,manager", pause=3),
     "restore": dict(
         faults="restore,restore,restore,kill,pause,chain,crash,drain,host_doubt,host_kill",

@@ -215,18 +215,18 @@ def list_cases():
         )
     for mode, expected in (0o600, None), (0o640, "file_mode"):
         yield f"file mode {mode:o}", expected, [first], dict(modes=dict(key=mode))
-    # The map and two revocations take 522 bytes, and the entry of a migration 96.
+    # The map, two revocations and their sequence number take 618 bytes, and a migration's entry 96.
     for used_bytes, migrated_count, orphan_count, expected in (
-        (522, 0, 0, None),
-        (523, 0, 0, "space_not_freed"),
-        (618, 0, 0, "space_not_freed"),
-        (618, 1, 0, None),
-        (522, 1, 0, "space_not_freed"),
-        (714, 1, 0, "space_not_freed"),
-        (618, 1, 1, None),
+        (618, 0, 0, None),
+        (619, 0, 0, "space_not_freed"),
+        (714, 0, 0, "space_not_freed"),
+        (714, 1, 0, None),
+        (618, 1, 0, "space_not_freed"),
+        (810, 1, 0, "space_not_freed"),
         (714, 1, 1, None),
-        (715, 1, 1, "space_not_freed"),
-        (810, 1, 1, "space_not_freed"),
+        (810, 1, 1, None),
+        (811, 1, 1, "space_not_freed"),
+        (906, 1, 1, "space_not_freed"),
     ):
         space = dict(
             map_bytes=100,

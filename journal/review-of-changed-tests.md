@@ -215,3 +215,32 @@ An independent review (model-labelled) of the changes from 2511def through bb4a5
 | The other tests, scripts and fixtures | As strict | They add cases, variants or parameters with the former defaults. |
 
 The former check of QOS-15 fails with the code of e81b7e5: its three seeds give 4.1, 4.9 and 4.3 s.
+
+## Eighth review
+
+An independent review (model-labelled) of the changes from 004b6fa to ef160f6, by reading, and by running the reproductions that restart an agent under an NBD client.
+Nothing in `audit` or `tools/check` changed, and `scenarios` only gained a file.
+
+| Check | Verdict | Why |
+| --- | --- | --- |
+| The store's unit tests (90d5f7f) | **Was weaker, restored** | They ran only in format 2, which no pool uses yet. Since 3ee057b they run in both. |
+| `CrashModelTest`, `store_fuzzer` | **Weaker** for format 1, in the number of runs | The checks are the same or stricter, but format 1 has 16 of the 40 seeds, 8 of which migrate, and half of the fuzzer's inputs. |
+| `AnErrorThatTakesSecondsIsRetriedOnlyAfterMinutes` (0a9ac90) | **Was weaker, restored** | It allowed four more device reads until 3ee057b. |
+| `FirstReconnectionOfAProcessContinuesItsWriter` (8cc4476) | **Was weaker**; an expected failure now | Its replacement no longer refused a process's second reconnection. That is VM-54 in the known issues. |
+| The reproductions of VM-3 and VM-26, and `record_history.py` | **Were weaker, restored** | Their text was unchanged, but the holder now keeps the connection, so no NBD client resent anything. `--kill-holder` and the profile `restarts` close it again. |
+| The reproductions of VM-30 | As strict while the holder runs | They resend only after a close. With `--kill-holder` one still fails, which the known issues say. |
+| `StaleStore.AnImageAtTheRecordedPosition*`, the excuse of rollbacks in `fault_excuses.cc` | Stricter | But the excuse that remains covers an agent's restart and a migration, which is [STALE-21](review-of-the-fixes-of-0.3.0.md). |
+| The excuse of exits after index damage in `media_faults.cc` (new) | **Wider than its reason** | It also covers one to four pages, which the parity must replace, and never ends. Only format 2 has that exit. |
+| `roll_back_without_partner` | As strict, with another sequence | It pauses a host in 40% of its runs. Its random numbers change the later faults of each seed that has it. |
+| `SafetyRules` without replays; `ARollbackExcusesOnlyTheWritesSinceItsImage`; `ASecondProcessDoesNotOutdate*` | As strict | Each set-up keeps its fault reachable after a fix. The assertions are the same. |
+| 14 reproductions, `test_pool_with_shed_groups_*`, `AnEvictionByAnOlderReleaseIsCompleted`, `test_only_a_rollback_overrides_*`, `*_ends_with_its_boot`, the `etcd.crl` and 0.1.0 assertions | Rightly deleted | Each needs a running node or a rollback before 0.2.1. Stored data has `test_stored_pools.py`. |
+| `test_upgrade.py`, `test_rolling_upgrade.py`, `test_devices.py`, `test_export_identity.py`, the reproductions that upgrade twice | As strict, or stricter | They keep pool version 1 where they need it, and add a guest and the finalization. |
+| `test_client_of_the_previous_release_keeps_its_disk`, `test_connection_outlives_the_agent_*` | As strict | 0.2.1 identifies its client, and accepts a transfer. A listener stands for the agent that refuses one. |
+| The tests that use `kill_agent_and_holder` or kill the holder | As strict | That keeps their closed connection. |
+| `ReusesTheShareOfASilentHostOnlyAfterItsRevocation`; the tests with `leave_policy` | As strict | Its 9 s and 13 s still count from the commit. |
+| `restored_authority_keeps_revoked_key.py --unrecorded`, `test_older_directory_keeps_keys_*` | As strict | A refusal must write no key, and the revocation is checked afterwards. `--force` and new nodes keep the fault, as docs/security.md says. |
+| `StopReturnsSlowRequestsToTheRing`, `Requests.ThatAreInvalid*`, `WriteReplay.*`, `OutOfLineTest` | As strict, or stricter | The request above 32 MiB is valid now, and has its own tests. |
+| The simulator's keepalive and handshake timeout | As strict | The real sockets set the same timeouts. Most seeds still end the holder with its agent; ten in CI keep it. |
+| The recorder's check of freed space (43c2013) | As strict as at 004b6fa, but for orphans | It found RESTORE-41. The reviewer then added the one entry that GROW-3's fix stores. The size is still exact; nobody else has checked that change. |
+| The recorder's check of health, and its partitions | Changed by the reviewer; nobody else has checked it | Health may be `ok` while a server with a drain is down, as docs/monitoring.md says. `verify_checker.py` has three cases for that. A partition no longer passes a closed socket's packets. |
+| `scripts/test` | As strict | Twice as many end-to-end tests run at once, with the same timeouts. |

@@ -150,6 +150,11 @@ class FaultInjector:
                             f"tcp sport {connection.raddr.port} tcp dport {connection.laddr.port} "
                             f"{'meta length > 64' if direction == 'replies' else ''} drop\n"
                         )
+                        if direction == "both":  # A socket has no group once it is closed.
+                            rules += (
+                                f"tcp sport {connection.laddr.port} "
+                                f"tcp dport {connection.raddr.port} drop\n"
+                            )
         with self.record_interval(
             kind, nodes, direction=direction, **({"pairs": pairs} if "partition" in kind else {})
         ):

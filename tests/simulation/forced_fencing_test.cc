@@ -77,6 +77,29 @@ TEST_P(ForcedFencing, SucceedsWithoutServersIfTheFormerHostConfirms) {
   EXPECT_FALSE(write_sector());
 }
 
+TEST(ForcedDetachment, FailsWhileTwoEvictedServersMayServeTheHost) {
+  SimCluster cluster({.server_count = 5});
+  cluster.add_disk({.name = "vm"});
+  const std::set<std::string> rack{"host-0", "server-0", "server-1"};
+  for (const std::string& name : rack) {
+    cluster.get_network().block_both_ways({name, SimMetadata::kMachine});
+    for (const auto& node : cluster.get_nodes()) {
+      if (!rack.contains(node->get_name())) {
+        cluster.get_network().block_both_ways({name, node->get_name()});
+      }
+    }
+  }
+  ASSERT_TRUE(cluster.wait_until([&] {
+    return !cluster.get_map().servers(0).is_up() && !cluster.get_map().servers(1).is_up();
+  }));
+  const ApiResult result = cluster.call_api("POST", "/v1/disks/vm/detach", {{"force", true}});
+  EXPECT_EQ(result.status, 503);
+  EXPECT_THAT(result.body.dump(), HasSubstr("server-0, server-1;"));
+  cluster.get_network().heal_all();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  call_api_checked(cluster, "POST", "/v1/disks/vm/detach", {{"force", true}});
+}
+
 INSTANTIATE_TEST_SUITE_P(, ForcedFencing, testing::Values("attach", "detach"),
                          [](const auto& info) { return info.param; });
 

@@ -1,6 +1,7 @@
 #include "manager/api/revocation_wait.h"
 
 #include "manager/status/node_status.h"
+#include "placement/holdings.h"
 
 namespace flowdisk {
 namespace {
@@ -8,22 +9,41 @@ namespace {
 /// Covers the servers' poll of the revocations, and the eviction of a server that has failed.
 constexpr Duration kRevocationTimeout = 5s;
 
-/// Returns the servers that are up, and have not reported the revocation `sequence`. One of release
-/// 0.2.1 reports none, but polls several times within `kRevocationTimeout`.
-std::vector<std::string> list_unconfirmed_servers(const PoolMonitor& pool, uint64_t sequence,
-                                                  bool has_timed_out) {
-  std::vector<std::string> names;
+/// A server of release 0.2.1 reports no sequence, but polls several times within
+/// `kRevocationTimeout`.
+bool has_confirmed(const PoolMonitor& pool, ServerId server, uint64_t sequence, bool has_waited) {
+  const std::optional<pb::ServerReport>& report = pool.get_server(server).report;
+  return sequence == 0 || (report && (report->has_revocation_sequence()
+                                          ? report->revocation_sequence() >= sequence
+                                          : has_waited && pool.get_map().servers(server).is_up()));
+}
+
+bool have_live_servers_confirmed(const PoolMonitor& pool, uint64_t sequence) {
   for (ServerId server = 0; std::cmp_less(server, pool.get_map().servers_size()); ++server) {
-    const std::optional<pb::ServerReport>& report = pool.get_server(server).report;
-    const bool is_confirmed =
-        sequence == 0 ||
-        (report && (report->has_revocation_sequence() ? report->revocation_sequence() >= sequence
-                                                      : has_timed_out));
-    if (pool.get_map().servers(server).is_up() && !is_confirmed) {
-      names.push_back(pool.get_map().servers(server).name());
+    if (pool.get_map().servers(server).is_up() &&
+        !has_confirmed(pool, server, sequence, /*has_waited=*/false)) {
+      return false;
     }
   }
-  return names;
+  return true;
+}
+
+/// Returns the servers that could acknowledge a write despite the revocation `sequence`. That takes
+/// two of one group, which may be evicted without knowing it.
+std::vector<std::string> list_unfenced_servers(const PoolMonitor& pool, uint64_t sequence) {
+  std::set<std::string> names;
+  for (const pb::Group& group : pool.get_map().groups()) {
+    std::vector<ServerId> servers = list_holders(group);
+    std::erase_if(servers, [&](ServerId server) {
+      return has_confirmed(pool, server, sequence, /*has_waited=*/true);
+    });
+    if (servers.size() >= 2) {
+      for (const ServerId server : servers) {
+        names.insert(pool.get_map().servers(server).name());
+      }
+    }
+  }
+  return {names.begin(), names.end()};
 }
 
 Result<> check_revocations(const LeaderState& state, const std::vector<std::string>& disk_names) {
@@ -33,10 +53,8 @@ Result<> check_revocations(const LeaderState& state, const std::vector<std::stri
     if (disk == nullptr || !disk->host().empty() || state.feed.is_former_owner_released(*disk)) {
       continue;
     }
-    // A write needs two servers.
-    if (const std::vector<std::string> servers = list_unconfirmed_servers(
-            state.pool, disk->revocation_sequence(), /*has_timed_out=*/true);
-        servers.size() >= 2) {
+    if (const auto servers = list_unfenced_servers(state.pool, disk->revocation_sequence());
+        !servers.empty()) {
       return make_error(ErrorCode::kUnavailable,
                         "the detachment of disk {} is stored, but its former host may still write, "
                         "because these servers have not confirmed it: {}; repeat the command",
@@ -55,12 +73,10 @@ void wait_for_revocations(LeaderState& state, const std::vector<std::string>& di
     }
   }
   state.feed.wait_until(
-      [&state, sequence] {
-        return list_unconfirmed_servers(state.pool, sequence, /*has_timed_out=*/false).empty();
-      },
+      [&state, sequence] { return have_live_servers_confirmed(state.pool, sequence); },
       kRevocationTimeout,
-      [&state, disk_names, on_done = std::move(on_done)](bool is_confirmed) mutable {
-        on_done(is_confirmed ? Result<>() : check_revocations(state, disk_names));
+      [&state, disk_names, on_done = std::move(on_done)](bool) mutable {
+        on_done(check_revocations(state, disk_names));
       });
 }
 

@@ -4,7 +4,7 @@
 - **FAIL-22:** With two of three hosts powered off, a rack's MTU fault stalled I/O for 16 to 35 s (B3), against 7 to 9 s at 88abd4d.
   `SpeedMonitor::lacks_large_echoes` counted the failed hosts, so every server suspected its own network.
 - **FAIL-23:** A rack that reached one of two hosts evicted the rack that reached both. Exactly half of the hosts cleared it, both racks blamed their successors, and the first report won.
-- **Fix:** A server that reaches some hosts, but not most, [compares its count with its peers'](../docs/protocol.md#server-failure). With most hosts or none, it decides as before.
+- **Fix:** A server that reaches some hosts, but not most, compares its count with its peers' ([since replaced](membership-from-reports.md)). With most hosts or none, it decides as before.
 - **Failed attempt:** comparing with the highest count of a peer in every case. FAIL-12's script then held in only 2 of 4 runs. That code is lost, so the cause is inferred:
   a healthy server may start its survey 2 s after a faulty one, which meanwhile sees no higher count than its own 0. Counts are now requested, and 0 never clears a server.
 - **Tests:** Without the fix, `Partition.*AfterMostHostsHaveFailed` fails at 6 of 6 seeds, `*WithHalfOfTheHostsIsEvicted` at 4 and `*OnlyWithAnIdleHostIsEvicted` at 5.

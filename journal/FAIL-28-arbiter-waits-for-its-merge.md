@@ -9,7 +9,7 @@
   the first missing commit, the store is current and opens after the 10 s in which the error may prove transient. That also frees a last copy with an unreadable seal.
   A store that may really lack a commit now waits only for the groups that it holds or arbitrates.
 - **Tests:** `Merge.AnArbiterReturnsAlthoughThePageAfterItsLastCommitIsUnreadable`, `DamagedLog.AnUnreadableSealDoesNotHoldBackALastCopy`,
-  `DamagedLog.AnOutdatedStoreDoesNotWaitForTheGroupsOfOtherServers`. Each fails without the fix.
+  `DamagedLog.AnOutdatedStoreDoesNotWaitForTheGroupsOfOtherServers`. Each fails without the fix. Later changes moved the seed to another history, so it was run on 004b6fa with only this fix: it passes, and the group is complete 0.8 s after the store opens.
   `StaleStore.ASecondProcessDoesNotOutdateTheStoreOfAServerThatRejoins` needs a store that gets marked as outdated, so its set-up now also makes the sync mark unreadable.
 - **Cost:** None.
 

@@ -105,7 +105,7 @@ Twelve runs at bb4a5cb (seeds 801 to 812) had 38 minutes of load under faults, o
 Two runs failed the status check: health was `ok` while a drained server was down, which the code intends. The run of `full` ended with a recorder's timeout, and three of its disks had no final read.
 
 Nine runs of another client and checker gave one machine after another a crash, pause or network fault, mostly before the previous one had caught up. No read was wrong.
-They found [FAIL-24, FAIL-25 and FAIL-27](open-finds.md). Directed runs of the fixes for REPAIR-19, FAIL-13, FAIL-18 and LIMIT-18 held, one or two each.
+They found [FAIL-24, FAIL-25 and FAIL-27](membership-from-reports.md#the-bugs). Directed runs of the fixes for REPAIR-19, FAIL-13, FAIL-18 and LIMIT-18 held, one or two each.
 
 ## Findings in the product
 

@@ -14,24 +14,6 @@ The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md
 - **Cause:** The servers know that the migration has ended, but not whether the standby host was detached too.
 - **Fix (not tried):** store the remaining host with the revocation.
 
-## FAIL-24: A server that is cut off from its peers keeps its groups
-- **Found by:** an independent test of replication (model-labelled). 88abd4d stalled too, with an earlier form of the script.
-- **Runs:** `network_fault_after_outage_stalls.py --case partition` stalled for the whole 25 s in 3 of 3 (B3), and its control for 1.5 s.
-- **Cause:** `is_serving_beyond_partition` exempts the server from eviction because the hosts reach it, although it has no partner for its writes.
-- **Fix (not tried):** evict a group's only member, and keep it out, while the other side can merge.
-
-## FAIL-25: Writes wait for a faulty server during a healthy one's rejoin delay
-- **Found by:** the same test. Also in 88abd4d.
-- **Runs:** `--case delay` of that script stalled for the whole fault in 3 of 3 (B3), and its control for 4.4 s.
-- **Cause:** `is_replaceable` finds no substitute. The healthy server does not count as needed, because each group has two members.
-- **Fix (not tried):** end the rejoin delay while a server that is up reports a problem, as for a full substitute.
-
-## FAIL-27: A brief substitute on the same machine prevents a later merge
-- **Found by:** the same test. Also in 88abd4d.
-- **Runs:** `rejoin_delay_colocates_substitutes.py` stalled for the whole 20 s in 3 of 3 (B3, A7), and its control for 0.1 s.
-- **Cause:** `add_substitutes` chooses a server of the only machine that is up, just before another machine rejoins. That group epoch has two members, so it is not marked as unused, and `find_cover` has a gap.
-- **Fix (not tried):** delay such a substitute while an evicted server of another machine answers, and mark the epoch as unused.
-
 ## Leads
 None of these is traced.
 - With an agent of 88abd4d in an upgraded pool, a rack's MTU fault or partition evicted the healthy rack (seen once each).

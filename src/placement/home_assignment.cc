@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <numeric>
 #include <tuple>
 #include <utility>
 
@@ -25,23 +24,6 @@ void replace_home(pb::Group& group, int slot, ServerId server, PlacementLoad& lo
   load.add_group(list_homes(group), -1);
   group.set_home_servers(slot, server);
   load.add_group(list_homes(group));
-}
-
-/// Returns the servers in an order in which neighbours are in different failure domains, or on
-/// different machines if they have none.
-std::vector<ServerId> interleave_domains(const pb::ClusterMap& map) {
-  std::vector<int> ranks(map.servers_size());
-  for (ServerId server = 0; server < ranks.size(); ++server) {
-    const std::string domain = get_normalized_domain(map.servers(server));
-    for (ServerId earlier = 0; earlier < server; ++earlier) {
-      ranks[server] += domain.empty() ? share_machine(map, earlier, server)
-                                      : domain == get_normalized_domain(map.servers(earlier));
-    }
-  }
-  std::vector<ServerId> order(ranks.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](ServerId server) { return std::pair(ranks[server], server); });
-  return order;
 }
 
 /// Evens out the homes. Each move inspects every group, so it works on copies in plain arrays.
@@ -190,9 +172,14 @@ std::optional<ServerId> PlacementLoad::choose_partner(
                       get_pair_count(server, partner));
   };
   std::optional<ServerId> best;
+  decltype(rank(partner)) best_rank;
   for (ServerId server = 0; server < server_count_; ++server) {
-    if (server != partner && is_eligible(server) && (!best || rank(server) < rank(*best))) {
+    if (server == partner || !is_eligible(server)) {
+      continue;
+    }
+    if (const auto server_rank = rank(server); !best || server_rank < best_rank) {
       best = server;
+      best_rank = server_rank;
     }
   }
   return best;

@@ -16,6 +16,7 @@ enum class Overlap : uint8_t { kNone, kDomain, kMachine, kMachineAndDomain, kSam
 /// Returns true for the same server too.
 bool share_machine(const pb::ClusterMap& map, ServerId first, ServerId second);
 bool is_on_one_machine(const pb::ClusterMap& map, const pb::Group& group);
+size_t count_groups_on_one_machine(const pb::ClusterMap& map);
 /// Returns the server's failure domain in lower case and without surrounding white space. Another
 /// spelling is more likely a mistake than another domain.
 std::string get_normalized_domain(const pb::ServerEntry& server);
@@ -23,6 +24,10 @@ Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second);
 
 /// Returns the servers of each machine, without removed servers.
 std::vector<std::vector<ServerId>> list_machines(const pb::ClusterMap& map);
+
+/// Returns all servers in an order in which consecutive ones are in different failure domains, or
+/// on different machines if they have none.
+std::vector<ServerId> interleave_domains(const pb::ClusterMap& map);
 
 /// Counts the groups that have two or more live complete copies, all on one machine or in one
 /// failure domain. Servers with the same `boot_id` are on one machine, whatever their addresses.

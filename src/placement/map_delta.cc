@@ -1,8 +1,18 @@
 #include "placement/map_delta.h"
 
+#include "base/checksum.h"
 #include "placement/cluster_map.h"
+#include "protocol/peer.pb.h"
 
 namespace flowdisk {
+namespace {
+
+uint32_t compute_checksum(const pb::ClusterMap& map) {
+  const std::string serialized = map.SerializeAsString();
+  return compute_crc32c(std::as_bytes(std::span(serialized)));
+}
+
+}  // namespace
 
 pb::MapReply encode_map_reply(const pb::ClusterMap& map, Epoch known_epoch) {
   pb::MapReply reply;
@@ -57,6 +67,24 @@ Result<pb::ClusterMap> decode_map_reply(const pb::MapReply& reply, const pb::Clu
   }
   if (known != nullptr) {
     FLOWDISK_RETURN_IF_ERROR(validate_map_change(*known, map));
+  }
+  return map;
+}
+
+pb::MapDifference encode_map_difference(const pb::ClusterMap& map, Epoch known_epoch) {
+  pb::MapDifference difference;
+  *difference.mutable_reply() = encode_map_reply(map, known_epoch);
+  difference.set_checksum(compute_checksum(map));
+  return difference;
+}
+
+Result<pb::ClusterMap> decode_map_difference(const pb::MapDifference& difference,
+                                             const pb::ClusterMap& known) {
+  Result<pb::ClusterMap> map = decode_map_reply(difference.reply(), &known);
+  if (map && compute_checksum(*map) != difference.checksum()) {
+    return make_error(ErrorCode::kCorrupt,
+                      "the difference from map epoch {} does not give the map of epoch {}",
+                      known.epoch(), map->epoch());
   }
   return map;
 }

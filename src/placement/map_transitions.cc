@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/safety_rule.h"
 #include "placement/group_reconciler.h"
 #include "placement/home_assignment.h"
 #include "placement/merge.h"
@@ -10,43 +9,11 @@
 namespace flowdisk {
 namespace {
 
-pb::Member* find_mutable_member(pb::Group& group, ServerId server) {
-  return const_cast<pb::Member*>(find_member(group, server));
-}
-
 Result<ServerId> resolve_server(const pb::ClusterMap& map, std::string_view name) {
   if (const std::optional<ServerId> server = find_server(map, name)) {
     return *server;
   }
   return make_error(ErrorCode::kNotFound, "server '{}' does not exist", name);
-}
-
-/// Accounts for a new process of `server`. The new group epoch makes hosts resend the writes that
-/// only the old process answered.
-Result<> restart_member(const pb::ClusterMap& map, pb::Group& group, ServerId server,
-                        bool is_store_stale) {
-  if (is_store_stale && is_irreplaceable(group, server)) {
-    return make_error(ErrorCode::kConflict,
-                      "the store is empty or older than the one that holds the last full copy "
-                      "of a group; restore that store, start the group's previous member, or "
-                      "abandon this server");
-  }
-  if (is_store_stale) {
-    forget_holdings(group, server);
-  }
-  pb::Member* member = find_mutable_member(group, server);
-  if (member == nullptr) {
-    return {};
-  }
-  group.set_epoch(map.epoch());
-  if (is_store_stale) {
-    member->set_state(pb::Member::BACKFILLING);
-    member->set_join_epoch(map.epoch());
-  } else if (member->state() == pb::Member::COMPLETE &&
-             is_enforced(SafetyRule::kVerifyAfterRestart)) {
-    member->set_state(pb::Member::UNVERIFIED);
-  }
-  return {};
 }
 
 /// Returns the servers whose union is the best that is left of a group, the base first.
@@ -231,77 +198,6 @@ Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_vie
   return next;
 }
 
-StorePosition get_store_position(const pb::ServerEntry& entry) {
-  return {.saved_epoch = entry.saved_epoch(), .sequence = entry.durable_position()};
-}
-
-void set_store_position(pb::ServerEntry& entry, StorePosition position) {
-  entry.set_saved_epoch(position.saved_epoch);
-  entry.set_durable_position(position.sequence);
-}
-
-Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request) {
-  pb::ClusterMap next = advance_epoch(map);
-  pb::ServerEntry& entry = *next.mutable_servers(request.server);
-  if (entry.mode() == pb::ServerEntry::REMOVED) {
-    return make_error(ErrorCode::kConflict, "server '{}' was removed", entry.name());
-  }
-  if (entry.incarnation() != request.incarnation) {
-    const bool is_store_stale =
-        (entry.store_id() != request.store_id ||
-         request.recovered_position.is_behind(get_store_position(entry)) ||
-         request.recovered_position.is_behind(request.witnessed_position)) &&
-        is_enforced(SafetyRule::kDetectStaleStore);
-    // A server that never joined has acknowledged nothing, so its empty copies are current.
-    if (entry.store_id() != 0) {
-      for (pb::Group& group : *next.mutable_groups()) {
-        const Result<> restarted = restart_member(next, group, request.server, is_store_stale);
-        if (!restarted) {
-          return std::unexpected(restarted.error());
-        }
-      }
-    }
-    entry.set_store_id(request.store_id);
-    entry.set_incarnation(request.incarnation);
-    entry.set_merging_incarnation(request.incarnation);
-    set_store_position(entry, request.recovered_position);
-    entry.set_boot_id(request.boot_id);
-  } else if (entry.durable_position() == kUnreachablePosition) {
-    // Another process has failed to read the log on a shared volume. This one has lost nothing.
-    set_store_position(entry, request.recovered_position);
-  }
-  if (!entry.is_up()) {
-    entry.mutable_unreachable_servers()->Assign(request.unreachable_servers.begin(),
-                                                request.unreachable_servers.end());
-  }
-  entry.set_is_up(true);
-  entry.clear_down_reason();
-  reconcile_groups(map, next);
-  return next;
-}
-
-pb::ClusterMap set_unreachable_servers(const pb::ClusterMap& map, ServerId server,
-                                       std::span<const ServerId> peers) {
-  pb::ClusterMap next = advance_epoch(map);
-  next.mutable_servers(server)->mutable_unreachable_servers()->Assign(peers.begin(), peers.end());
-  reconcile_groups(map, next);
-  return next;
-}
-
-pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction> evictions) {
-  pb::ClusterMap next = advance_epoch(map);
-  for (const Eviction& eviction : evictions) {
-    pb::ServerEntry& entry = *next.mutable_servers(eviction.server);
-    entry.set_is_up(false);
-    entry.set_down_reason(eviction.reason);
-    entry.set_is_evicted_voluntarily(
-        eviction.is_voluntary || (entry.is_evicted_voluntarily() && entry.eviction_count() > 0));
-    entry.set_eviction_count(entry.eviction_count() + 1);
-  }
-  reconcile_groups(map, next);
-  return next;
-}
-
 pb::ClusterMap start_merges(const pb::ClusterMap& map, std::span<const MergeStart> starts) {
   pb::ClusterMap next = advance_epoch(map);
   for (const MergeStart& start : starts) {
@@ -320,21 +216,6 @@ pb::ClusterMap settle_merges(const pb::ClusterMap& map, std::span<const GroupId>
   pb::ClusterMap next = advance_epoch(map);
   for (const GroupId group : groups) {
     next.mutable_groups(static_cast<int>(group))->mutable_merge()->clear_arbiters();
-  }
-  reconcile_groups(map, next);
-  return next;
-}
-
-pb::ClusterMap promote_members(const pb::ClusterMap& map, ServerId server,
-                               std::span<const Promotion> promotions) {
-  pb::ClusterMap next = advance_epoch(map);
-  for (const Promotion& promotion : promotions) {
-    pb::Group& group = *next.mutable_groups(promotion.group);
-    pb::Member* member = find_mutable_member(group, server);
-    if (member != nullptr && (group.epoch() == promotion.group_epoch ||
-                              !is_enforced(SafetyRule::kCheckPromotionEpoch))) {
-      member->set_state(pb::Member::COMPLETE);
-    }
   }
   reconcile_groups(map, next);
   return next;

@@ -1,12 +1,12 @@
-// Every change to the cluster map, as a pure function of the current map. Each returns the next
-// map, with the next epoch, for the caller to commit by compare-and-swap.
+// With `change_membership`, every change to the cluster map, as a pure function of the current map.
+// Each returns the next map, with the next epoch, for the caller to commit by compare-and-swap.
 #pragma once
 
 #include <span>
 #include <string_view>
 
 #include "placement/cluster_map.h"
-#include "placement/store_position.h"
+#include "placement/membership_change.h"
 
 namespace flowdisk {
 
@@ -28,41 +28,6 @@ Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view
 Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_view name,
                                       bool accepts_data_loss);
 
-struct JoinRequest {
-  ServerId server = 0;
-  uint64_t store_id = 0;
-  uint64_t incarnation = 0;
-  /// The store's durable position when the process opened it.
-  StorePosition recovered_position;
-  /// A position that the server's previous process made durable, according to its peers or etcd.
-  StorePosition witnessed_position;
-  uint64_t boot_id = 0;
-  /// See `pb::ServerEntry`. A server that is still up in the map keeps its list.
-  std::vector<ServerId> unreachable_servers;
-};
-
-StorePosition get_store_position(const pb::ServerEntry& entry);
-void set_store_position(pb::ServerEntry& entry, StorePosition position);
-
-/// Marks a started or recovered server up. The map, not the server, decides which of its copies
-/// still count. Fails if the store was replaced or rolled back while a group has no other copy of
-/// some of its data, so that the right store can still return.
-Result<pb::ClusterMap> join_server(const pb::ClusterMap& map, const JoinRequest& request);
-
-/// Replaces `pb::ServerEntry::unreachable_servers` of `server`.
-pb::ClusterMap set_unreachable_servers(const pb::ClusterMap& map, ServerId server,
-                                       std::span<const ServerId> peers);
-
-struct Eviction {
-  ServerId server = 0;
-  std::string reason;
-  /// See `can_evict_voluntarily`.
-  bool is_voluntary = false;
-};
-
-/// Marks servers down and replaces them in each group that has another full copy.
-pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction> evictions);
-
 /// A `plan_merge` whose base has listed the disputed sectors, valid for one group epoch.
 struct MergeStart {
   GroupId group = 0;
@@ -76,17 +41,7 @@ pb::ClusterMap start_merges(const pb::ClusterMap& map, std::span<const MergeStar
 /// Records that the merges of `groups` have no disputed sector, and so need no arbiter.
 pb::ClusterMap settle_merges(const pb::ClusterMap& map, std::span<const GroupId> groups);
 
-/// A finished synchronization of one group, valid for one group epoch.
-struct Promotion {
-  GroupId group = 0;
-  Epoch group_epoch = 0;
-};
-
-/// Makes `server` complete in each group whose epoch still matches.
-pb::ClusterMap promote_members(const pb::ClusterMap& map, ServerId server,
-                               std::span<const Promotion> promotions);
-
-/// Changes no group. The caller sets `durable_position` or `eviction_count` in the result.
+/// Changes no group. The caller edits the result.
 pb::ClusterMap advance_epoch(const pb::ClusterMap& map);
 
 }  // namespace flowdisk

@@ -84,6 +84,11 @@ bool is_needed_by_group(const pb::ClusterMap& map, const pb::Group& group, Serve
                                    : is_holder(group, server);
 }
 
+bool is_needed_by_a_group(const pb::ClusterMap& map, ServerId server) {
+  return std::ranges::any_of(
+      map.groups(), [&](const pb::Group& group) { return is_needed_by_group(map, group, server); });
+}
+
 std::vector<ServerId> list_awaited_servers(const pb::ClusterMap& map, const pb::Group& group) {
   std::vector<ServerId> servers;
   if (!has_live_data(map, group)) {
@@ -113,6 +118,11 @@ bool can_arbitrate(const pb::Group& group, ServerId base) {
   // version on a merge's servers cannot decide a sector that is disputed among them.
   return find_merge(group) == nullptr ||
          (!has_arbiters(group) && std::ranges::count(group.merge().servers(), base) == 0);
+}
+
+bool can_start_merge(const pb::ClusterMap& map, const pb::Group& group) {
+  const std::optional<std::vector<ServerId>> servers = plan_merge(map, group);
+  return servers && servers->size() >= 2 && can_arbitrate(group, servers->front());
 }
 
 void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,

@@ -29,6 +29,7 @@ bool has_live_data(const pb::ClusterMap& map, const pb::Group& group);
 bool can_serve_reads(const pb::ClusterMap& map, const pb::Group& group, const pb::Member& member);
 /// Returns true if the return of the down `server` may end a wait in `group`.
 bool is_needed_by_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server);
+bool is_needed_by_a_group(const pb::ClusterMap& map, ServerId server);
 /// Returns the down servers without which the group, or a disputed sector of it, cannot be read.
 std::vector<ServerId> list_awaited_servers(const pb::ClusterMap& map, const pb::Group& group);
 
@@ -39,6 +40,8 @@ std::optional<std::vector<ServerId>> plan_merge(const pb::ClusterMap& map, const
 /// Returns true if the servers that hold the group can be the arbiters of a merge with this `base`.
 /// Otherwise that merge may start only if it has no disputed sector.
 bool can_arbitrate(const pb::Group& group, ServerId base);
+/// Returns true if the servers that are up can serve `group` through a new merge with arbiters.
+bool can_start_merge(const pb::ClusterMap& map, const pb::Group& group);
 /// Makes `servers` the group's merge, and removes the other members that are down.
 void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<ServerId>& servers,
                  const std::vector<ServerId>& arbiters);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/types.h"
+#include "protocol/cluster_map.pb.h"
 
 namespace flowdisk {
 
@@ -27,5 +28,10 @@ struct StorePosition {
     sequence = std::max(sequence, other.sequence);
   }
 };
+
+StorePosition get_store_position(const pb::ServerEntry& entry);
+void set_store_position(pb::ServerEntry& entry, StorePosition position);
+/// `position` is of the process that `entry` names. Returns true if the entry was behind.
+bool raise_store_position(pb::ServerEntry& entry, StorePosition position);
 
 }  // namespace flowdisk

@@ -20,9 +20,9 @@ bool has_unused_epoch(const pb::ClusterMap& map, ServerId server) {
   });
 }
 
-void mark_unused_epochs(pb::ClusterMap& next, ServerId server) {
+void mark_unused_epochs(pb::ClusterMap& next) {
   for (pb::Group& group : *next.mutable_groups()) {
-    if (group.epoch() == next.epoch() && is_only_member(group, server) &&
+    if (group.epoch() == next.epoch() && group.members_size() == 1 &&
         is_full_copy(group.members(0))) {
       group.set_unused_epoch(group.epoch());
     }

@@ -13,9 +13,8 @@ inline bool is_epoch_unused(const pb::Group& group) {
 
 /// Returns true if `server` is the member of a group whose epoch is unused.
 bool has_unused_epoch(const pb::ClusterMap& map, ServerId server);
-/// Marks the group epochs that `next` starts with `server` alone. Only that server may call it,
-/// because a process of an older release would ignore the marks.
-void mark_unused_epochs(pb::ClusterMap& next, ServerId server);
+/// Marks the group epochs that `next` starts with one member.
+void mark_unused_epochs(pb::ClusterMap& next);
 /// Returns the next map, in which `server` may use its group epochs.
 pb::ClusterMap activate_epochs(const pb::ClusterMap& map, ServerId server);
 

@@ -4,9 +4,8 @@
 
 #include <algorithm>
 
-#include "placement/group_reconciler.h"
 #include "placement/machines.h"
-#include "placement/map_transitions.h"
+#include "placement/membership_change.h"
 
 namespace flowdisk {
 namespace {
@@ -47,11 +46,6 @@ bool has_room(const pb::ClusterMap& map, ServerId server, std::span<const Server
            return space.needed_bytes + spaces[server].needed_bytes / others.size() <
                   kMaxUsedShare * space.capacity_bytes;
          });
-}
-
-size_t count_groups_on_one_machine(const pb::ClusterMap& map) {
-  return std::ranges::count_if(
-      map.groups(), [&](const pb::Group& group) { return is_on_one_machine(map, group); });
 }
 
 /// In a pool on one machine, each server counts as a machine.
@@ -105,18 +99,8 @@ bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
          keeps_machines_separate(map, server);
 }
 
-std::optional<pb::ClusterMap> update_departure(const pb::ClusterMap& map, ServerId server,
-                                               const std::string& reason,
-                                               std::span<const ServerSpace> spaces) {
-  const bool should_depart =
-      !reason.empty() && can_replace(map, server, spaces) && has_two_other_machines(map, server);
-  if (should_depart == is_departing(map.servers(server))) {
-    return std::nullopt;
-  }
-  pb::ClusterMap next = advance_epoch(map);
-  next.mutable_servers(server)->set_down_reason(should_depart ? reason : "");
-  reconcile_groups(map, next);
-  return next;
+bool can_depart(const pb::ClusterMap& map, ServerId server, std::span<const ServerSpace> spaces) {
+  return can_replace(map, server, spaces) && has_two_other_machines(map, server);
 }
 
 }  // namespace flowdisk

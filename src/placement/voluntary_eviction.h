@@ -1,9 +1,7 @@
 // When the pool can afford to evict a server that still works.
 #pragma once
 
-#include <optional>
 #include <span>
-#include <string>
 
 #include "placement/space_balance.h"
 
@@ -27,10 +25,7 @@ inline bool is_departing(const pb::ServerEntry& entry) {
 bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
                            std::span<const ServerSpace> spaces);
 
-/// Returns the map that starts the departure of `server` for `reason`, or ends it if `reason` is
-/// empty or the pool can no longer afford it. Returns nothing if no change is needed.
-std::optional<pb::ClusterMap> update_departure(const pb::ClusterMap& map, ServerId server,
-                                               const std::string& reason,
-                                               std::span<const ServerSpace> spaces);
+/// Returns true if the pool can afford that `server` starts or continues its departure.
+bool can_depart(const pb::ClusterMap& map, ServerId server, std::span<const ServerSpace> spaces);
 
 }  // namespace flowdisk

@@ -18,5 +18,7 @@ inline constexpr std::string_view kRevokedKeysPrefix = "/flowdisk/revoked-keys/"
 /// Followed by "POOL_ID/SERVER_ID". A serialized `pb::PositionRecord`. Outside "/flowdisk/",
 /// because a running server also writes it to the empty etcd that a restore needs.
 inline constexpr std::string_view kPositionPrefix = "/flowdisk-positions/";
+/// Followed by "POOL_ID/SERVER_ID". A serialized `pb::ReportBundle`. Outside "/flowdisk/" too.
+inline constexpr std::string_view kReportPrefix = "/flowdisk-reports/";
 
 }  // namespace flowdisk

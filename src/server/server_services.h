@@ -18,11 +18,12 @@ namespace flowdisk {
 
 class ServerServices {
  public:
-  ServerServices(const ServerContext& context, Network& network, const ServerConfig& config);
+  ServerServices(const ServerContext& context, Network& network, MetadataStore& metadata,
+                 const ServerConfig& config);
 
   Result<> listen(std::span<const std::string> addresses) { return listeners_.start(addresses); }
   void handle_map(bool has_server_changed);
-  void broadcast_map() { monitor_.get_links().broadcast_map(); }
+  void broadcast_map() { membership_.broadcast_map(); }
   void handle_corruption(GroupId group, DiskId disk, ByteRange range);
 
  private:

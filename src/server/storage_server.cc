@@ -107,7 +107,7 @@ class StagedStorageServer final : public StorageServer {
     data_limit_.emplace(loop_, *store_, *maps_, config_.has_rebuild_reserve);
     services_.emplace(ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_,
                                     queue_delay_, load_, *positions_, config_, rollbacks_},
-                      network_, config_);
+                      network_, metadata_, config_);
     if (const Result<> listening = services_->listen(config_.listen_addresses); !listening) {
       fail(listening.error());
     }

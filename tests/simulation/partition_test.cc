@@ -4,7 +4,6 @@
 #include <set>
 
 #include "sim/cluster/cluster.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -321,7 +320,7 @@ TEST_P(Partition, ARackThatExchangesLargePacketsWithMostHostsStallsNoOtherHost) 
   drop_large_packets_between_racks(names, {"host-1", "host-2"});
   cluster->run_for(20s);
   EXPECT_THAT(cluster->list_safety_violations(), IsEmpty());
-  expect_unless_open_bug("FAIL-26", cluster->get_longest_stall(), testing::Lt(10));
+  EXPECT_LT(cluster->get_longest_stall(), 10);
 }
 
 // On a new connection, a host's first ping shares a packet with its test write.

@@ -20,7 +20,8 @@ void withhold_maps(SingleGroupCluster& cluster, Node& node) {
   cluster.get_network().block_both_ways({node.get_name(), SimMetadata::kMachine});
   SingleGroupCluster::delay_messages(node, [](const Message& message) {
     return message.client.has_map_reply() || message.peer.has_map() ||
-           message.peer.heartbeat_reply().has_map();
+           message.peer.heartbeat_reply().has_map() || message.peer.has_map_difference() ||
+           message.peer.heartbeat_reply().has_map_difference();
   });
 }
 

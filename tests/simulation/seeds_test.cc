@@ -30,6 +30,8 @@ INSTANTIATE_TEST_SUITE_P(SecondFormat, SlowSeeds,
 
 TEST(Seeds, PassInTheSecondFormat) { expect_seeds_pass(kFirstIndexSeed, 8); }
 
+TEST(SlowLargePoolSeeds, Pass) { expect_seeds_pass(kFirstLargePoolSeed, 3); }
+
 TEST(Seeds, Pass) { expect_seeds_pass(1, 20); }
 
 TEST(Seeds, PassWithMigrations) { expect_seeds_pass(kFirstMigrationSeed, 5); }

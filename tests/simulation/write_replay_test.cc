@@ -180,7 +180,10 @@ TEST_F(WriteReplay, ReachesASubstituteThatIsPromotedAfterItHasScannedTheImage) {
     return substitute.is_serving() &&
            substitute.get_role().get_store()->get_group_bytes(0) == 2 * kUnitBytes;
   }));
-  cluster.get_network().block_both_ways({substitute.get_name(), SimMetadata::kMachine});
+  // Any server that reaches etcd would commit the promotion.
+  for (const ServerNode* node : cluster.get_servers()) {
+    cluster.get_network().block_both_ways({node->get_name(), SimMetadata::kMachine});
+  }
   host.set_paused(false);
   cluster.run_for(3s);
   ASSERT_FALSE(cluster.is_fully_replicated());

@@ -31,8 +31,7 @@ void DeviceWatchdog::observe_device(Duration elapsed) {
                                 .completes_commits = commit_age_ <= kMaxFailureTimeout,
                                 .mean_timer_delay = mean_timer_delay_,
                                 .time_since_drop = drop_time_.transform(
-                                    [this](Time time) { return context_.loop.now() - time; }),
-                                .drops_large_messages = drops_large_messages_});
+                                    [this](Time time) { return context_.loop.now() - time; })});
 }
 
 }  // namespace flowdisk

@@ -17,7 +17,6 @@ class DeviceWatchdog {
   void observe_device(Duration elapsed);
   void record_dropped_request() { drop_time_ = context_.loop.now(); }
   void forget_dropped_requests() { drop_time_.reset(); }
-  void set_drops_large_messages(bool value) { drops_large_messages_ = value; }
 
   const DeviceDiagnosis& get_diagnosis() const { return diagnosis_; }
   Duration get_failure_timeout() const { return compute_failure_timeout(mean_timer_delay_); }
@@ -33,7 +32,6 @@ class DeviceWatchdog {
   Duration mean_timer_delay_{};
   uint64_t completed_units_ = 0;
   std::optional<Time> drop_time_;
-  bool drops_large_messages_ = false;
   Lifetime lifetime_;
 };
 

@@ -18,11 +18,6 @@ Duration NetworkProbe::get_latency() const {
                                : round_trip_;
 }
 
-bool NetworkProbe::has_tried_all(std::span<const ServerId> peers) const {
-  return std::ranges::all_of(peers,
-                             [&](ServerId peer) { return unanswered_peers_.contains(peer); });
-}
-
 void NetworkProbe::send_probe(std::span<const ServerId> peers) {
   const Time now = context_.loop.now();
   if (get_latency() > kLateProbeLatency) {
@@ -33,10 +28,11 @@ void NetworkProbe::send_probe(std::span<const ServerId> peers) {
   }
   Link& link = links_[link_index_];
   if (!link.channel || std::ranges::count(peers, link.peer) == 0 ||
-      now - link.send_time.value_or(now) > kReplyTimeout) {
+      (now - link.send_time.value_or(now) > kReplyTimeout && !link.channel->is_handshaking())) {
     connect(link_index_, peers[peer_index_++ % peers.size()]);
+  } else if (!link.send_time) {
+    has_sent_probe_ = true;
   }
-  unanswered_peers_.insert(link.peer);
   if (link.send_time) {
     return;
   }
@@ -63,7 +59,11 @@ void NetworkProbe::connect(size_t link_index, ServerId peer) {
                                return Result<>();
                              },
                          .on_closed = [&link](const Error&) { link = {}; },
-                         .on_connected = [this, &link] { link.send_time = context_.loop.now(); }});
+                         .on_connected =
+                             [this, &link] {
+                               link.send_time = context_.loop.now();
+                               has_sent_probe_ = true;
+                             }});
   link.channel->set_traffic_class(TrafficClass::kPriority);
 }
 
@@ -74,7 +74,7 @@ void NetworkProbe::handle_reply(size_t link_index) {
   }
   const Time now = context_.loop.now();
   unanswered_count_ = 0;
-  unanswered_peers_.clear();
+  has_sent_probe_ = false;
   round_trip_ = now - *send_time;
   shortest_round_trip_ = std::min(shortest_round_trip_, round_trip_);
   if (3 * round_trip_ <= 4 * shortest_round_trip_) {

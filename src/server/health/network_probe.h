@@ -5,7 +5,6 @@
 #include <array>
 #include <memory>
 #include <optional>
-#include <set>
 #include <span>
 
 #include "protocol/channel.h"
@@ -28,8 +27,12 @@ class NetworkProbe {
   Duration get_latency() const;
   /// Returns the calls of `send_probe` since the latest reply.
   int get_unanswered_count() const { return unanswered_count_; }
-  /// Returns true if each of `peers` has been probed since the latest reply.
-  bool has_tried_all(std::span<const ServerId> peers) const;
+  /// Returns true if every path has been tried twice since the latest reply.
+  bool has_unanswered_probes() const {
+    return std::cmp_greater(unanswered_count_, 2 * kMaxPathCount);
+  }
+  /// The same, if one of them had a connection. A handshake may only be waiting for a busy CPU.
+  bool has_lost_probes() const { return has_unanswered_probes() && has_sent_probe_; }
   /// Returns when a round trip was last at most a third above the shortest one of this process.
   Time get_fast_reply_time() const { return fast_reply_time_; }
 
@@ -51,7 +54,8 @@ class NetworkProbe {
   size_t link_index_ = context_.maps.get_own_id() % links_.size();
   size_t peer_index_ = context_.maps.get_own_id();
   int unanswered_count_ = 0;
-  std::set<ServerId> unanswered_peers_;
+  /// On an established connection, since the latest reply.
+  bool has_sent_probe_ = false;
   /// Valid while `unanswered_count_` is positive.
   Time silence_start_;
   Duration round_trip_{};

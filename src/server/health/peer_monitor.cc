@@ -1,11 +1,14 @@
 #include "server/health/peer_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
-#include <limits>
+#include <ranges>
 
 #include "base/safety_rule.h"
 #include "placement/capacity_factors.h"
-#include "placement/map_transitions.h"
+#include "placement/map_delta.h"
+#include "placement/pool_version.h"
 
 namespace flowdisk {
 namespace {
@@ -14,21 +17,13 @@ namespace {
 constexpr Duration kStartTimeout = 6s;
 /// For a server of a new pool.
 constexpr Duration kFirstStartTimeout = 20s;
+/// For a process that has just started, and offers to join within two rounds of heartbeats.
+constexpr Duration kJoinTimeout = 3 * kPeerHeartbeatInterval;
+/// A later reply is recorded in the next round.
+constexpr Duration kReplyCollectionTime = kPeerHeartbeatInterval / 10;
 /// A peer whose own heartbeats do not arrive has no read lease. If it reaches etcd, it has acted on
 /// that within these 3.5 s.
 constexpr int kMaxOneWayRoundCount = 14;
-
-/// A server of release d64d0fd gives up complete copies to less loaded peers, which can lose
-/// writes. One peer that reports this load stops that in the whole pool for the rest of the
-/// upgrade.
-pb::ReservedLoad create_saturated_load() {
-  pb::ReservedLoad load;
-  load.set_write_rate(std::numeric_limits<double>::infinity());
-  load.set_capacity(1);
-  load.set_limited_capacity(1);
-  load.set_proved_capacity(1);
-  return load;
-}
 
 }  // namespace
 
@@ -39,13 +34,15 @@ PeerMonitor::PeerMonitor(const ServerContext& context, Network& network, Duratio
       callbacks_(std::move(callbacks)),
       links_(context, network,
              {.on_heartbeat_reply = std::bind_front(&PeerMonitor::handle_reply, this),
-              .on_refused = std::bind_front(&PeerMonitor::handle_process_exit, this)}) {
-  *own_report_.mutable_reserved_load() = create_saturated_load();
+              .on_refused = [this](ServerId server) {
+                contacts_[server].reply_time = Time::min();
+                handle_process_exit(server);
+              }}) {
   handle_map();
 }
 
 bool PeerMonitor::is_suspected(ServerId server) const {
-  return server != context_.maps.get_own_id() && context_.maps.get_map().servers(server).is_up() &&
+  return peers_[server].is_neighbor && context_.maps.get_map().servers(server).is_up() &&
          peers_[server].suspicion_time <= round_time_;
 }
 
@@ -66,15 +63,26 @@ std::vector<double> PeerMonitor::list_capacity_factors() const {
   return compute_capacity_factors(map, usages);
 }
 
-std::vector<ServerId> PeerMonitor::list_up_peers() const {
+std::vector<ServerSpace> PeerMonitor::list_spaces() const {
   const pb::ClusterMap& map = context_.maps.get_map();
-  std::vector<ServerId> peers;
-  for (ServerId server = 0; server < static_cast<ServerId>(map.servers_size()); ++server) {
-    if (server != context_.maps.get_own_id() && map.servers(server).is_up()) {
-      peers.push_back(server);
+  const std::vector<double> factors = list_capacity_factors();
+  std::vector<ServerSpace> spaces(map.servers_size());
+  for (ServerId server = 0; server < spaces.size(); ++server) {
+    if (map.servers(server).is_up()) {
+      const pb::PeerHeartbeatReply& report =
+          server == context_.maps.get_own_id() ? own_report_ : peers_[server].reply;
+      spaces[server] = {report.needed_bytes(), report.capacity_bytes(), report.used_bytes()};
+      spaces[server].scale_sizes(factors[server]);
     }
   }
-  return peers;
+  return spaces;
+}
+
+std::vector<ServerId> PeerMonitor::list_up_neighbors() const {
+  std::vector<ServerId> servers = neighbors_;
+  std::erase_if(servers,
+                [&](ServerId server) { return !context_.maps.get_map().servers(server).is_up(); });
+  return servers;
 }
 
 std::vector<ServerId> PeerMonitor::list_unanswered_peers() const {
@@ -95,11 +103,6 @@ std::vector<uint64_t> PeerMonitor::list_sole_answered_incarnations() const {
     }
   }
   return incarnations;
-}
-
-void PeerMonitor::set_drops_large_messages(bool value) {
-  watchdog_.set_drops_large_messages(value ||
-                                     drop_report_time_ > context_.loop.now() - kMinFailureTimeout);
 }
 
 bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, Time start_time) {
@@ -126,13 +129,10 @@ bool PeerMonitor::record_positions(pb::ClusterMap& map) const {
     const pb::PeerHeartbeatReply& reply = peers_[server].reply;
     const bool is_self = server == context_.maps.get_own_id();
     const uint64_t incarnation = is_self ? context_.maps.get_incarnation() : reply.incarnation();
-    StorePosition position = is_self ? context_.positions.get_written_position()
-                                     : StorePosition{reply.saved_epoch(), reply.durable_position()};
-    if (incarnation == entry.incarnation() && get_store_position(entry).is_behind(position)) {
-      position.raise_to(get_store_position(entry));
-      set_store_position(entry, position);
-      has_grown = true;
-    }
+    const StorePosition position =
+        is_self ? context_.positions.get_written_position()
+                : StorePosition{reply.saved_epoch(), reply.durable_position()};
+    has_grown |= incarnation == entry.incarnation() && raise_store_position(entry, position);
   }
   return has_grown;
 }
@@ -154,24 +154,27 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
     entry->second = 0;
   }
   peers_[sender].heartbeat_incarnation = heartbeat.incarnation();
+  // Once only, because a process may crash again before each join.
+  if (heartbeat.incarnation() != context_.maps.get_map().servers(sender).incarnation() &&
+      !is_responsive(sender) && !std::exchange(peers_[sender].has_seen_successor, true)) {
+    peers_[sender].suspicion_time =
+        std::max(peers_[sender].suspicion_time, context_.loop.now() + kJoinTimeout);
+    callbacks_.on_health_update();
+  }
   peers_[sender].heartbeat_time = context_.loop.now();
   peers_[sender].one_way_round_count = 0;
   if (heartbeat.has_dropping_server() &&
       heartbeat.dropping_server() == context_.maps.get_own_id()) {
-    drop_report_time_ = context_.loop.now();
+    peers_[sender].drop_report_time = context_.loop.now();
   }
-  if (!std::ranges::equal(peers_[sender].suspects, heartbeat.suspects())) {
-    peers_[sender].suspects.assign(heartbeat.suspects().begin(), heartbeat.suspects().end());
-    callbacks_.on_health_update();
-  }
+  contacts_[sender].map_epoch = heartbeat.map_epoch();
+  contacts_[sender].is_child =
+      heartbeat.has_parent() && heartbeat.parent() == context_.maps.get_own_id();
+  peers_[sender].suspects.assign(heartbeat.suspects().begin(), heartbeat.suspects().end());
   const pb::ClusterMap& map = context_.maps.get_map();
-  pb::PeerHeartbeatReply reply = own_report_;
+  pb::PeerHeartbeatReply reply = create_own_reply();
   reply.set_send_time_ns(heartbeat.send_time_ns());
   reply.set_map_epoch(map.epoch());
-  reply.set_incarnation(context_.maps.get_incarnation());
-  const StorePosition position = context_.positions.get_written_position();
-  reply.set_durable_position(position.sequence);
-  reply.set_saved_epoch(position.saved_epoch);
   reply.set_is_position_overdue(context_.positions.is_overdue());
   const DeviceStatistics device = context_.device.get_statistics();
   reply.set_capacity_units(device.device_capacity_units);
@@ -185,19 +188,78 @@ pb::PeerHeartbeatReply PeerMonitor::answer_heartbeat(ServerId sender,
   reply.set_awaits_merges(!get_device_problem().empty());
   reply.set_is_stuck(watchdog_.get_diagnosis().is_stuck);
   if (heartbeat.map_epoch() < map.epoch() && !heartbeat.omits_map()) {
-    *reply.mutable_map() = map;
+    if (heartbeat.accepts_map_difference()) {
+      *reply.mutable_map_difference() = encode_map_difference(map, heartbeat.map_epoch());
+    } else {
+      *reply.mutable_map() = map;
+    }
   }
   return reply;
+}
+
+pb::PeerHeartbeatReply PeerMonitor::create_own_reply() const {
+  pb::PeerHeartbeatReply reply = own_report_;
+  reply.set_incarnation(context_.maps.get_incarnation());
+  const StorePosition position = context_.positions.get_written_position();
+  reply.set_durable_position(position.sequence);
+  reply.set_saved_epoch(position.saved_epoch);
+  return reply;
+}
+
+pb::PeerHeartbeatReply PeerMonitor::create_status(ServerId server) const {
+  const pb::PeerHeartbeatReply reply =
+      server == context_.maps.get_own_id() ? create_own_reply() : peers_[server].reply;
+  pb::PeerHeartbeatReply status;
+  status.set_incarnation(reply.incarnation());
+  status.set_durable_position(reply.durable_position());
+  status.set_saved_epoch(reply.saved_epoch());
+  status.set_needed_bytes(reply.needed_bytes());
+  status.set_capacity_bytes(reply.capacity_bytes());
+  status.set_used_bytes(reply.used_bytes());
+  status.set_is_capacity_reduced(reply.is_capacity_reduced());
+  status.set_stored_bytes(reply.stored_bytes());
+  status.set_index_bytes(reply.index_bytes());
+  status.set_index_capacity_bytes(reply.index_capacity_bytes());
+  return status;
+}
+
+void PeerMonitor::adopt_status(ServerId server, const pb::PeerHeartbeatReply& status) {
+  if (server < peers_.size() && server != context_.maps.get_own_id() &&
+      !peers_[server].is_neighbor &&
+      status.incarnation() == context_.maps.get_map().servers(server).incarnation()) {
+    peers_[server].reply = status;
+  }
+}
+
+void PeerMonitor::offer_map_difference(ServerId sender, const pb::MapDifference& difference) {
+  const pb::ClusterMap& known = context_.maps.get_map();
+  const Epoch epoch = difference.reply().map().epoch();
+  contacts_[sender].map_epoch = std::max(contacts_[sender].map_epoch, epoch);
+  // After a missed difference, the next heartbeat asks for one that applies.
+  if (epoch <= known.epoch() || difference.reply().base_epoch() > known.epoch()) {
+    return;
+  }
+  if (Result<pb::ClusterMap> map = decode_map_difference(difference, known)) {
+    context_.maps.offer_map(std::move(*map));
+  } else if (!std::exchange(needs_whole_map_, true)) {
+    spdlog::info("requesting the whole map: {}", map.error().message);
+  }
 }
 
 void PeerMonitor::handle_map() {
   const pb::ClusterMap& map = context_.maps.get_map();
   peers_.resize(map.servers_size());
+  contacts_.resize(peers_.size());
+  needs_whole_map_ = false;
+  neighborhood_ = Neighborhood(map);
+  neighbors_ = neighborhood_.list_neighbors(context_.maps.get_own_id());
   for (ServerId server = 0; server < peers_.size(); ++server) {
     const pb::ServerEntry& entry = map.servers(server);
     Peer& peer = peers_[server];
     const auto process = get_process_state(entry);
-    if (peer.process == process) {
+    const bool is_neighbor = neighborhood_.are_neighbors(context_.maps.get_own_id(), server);
+    const bool is_new_neighbor = !std::exchange(peer.is_neighbor, is_neighbor) && is_neighbor;
+    if (peer.process == process && !is_new_neighbor) {
       continue;
     }
     // Until this server is up, a change may be an old one that it had missed.
@@ -205,15 +267,21 @@ void PeerMonitor::handle_map() {
     const Duration timeout = entry.store_id() == 0 ? kFirstStartTimeout
                              : has_just_joined     ? kMaxFailureTimeout
                                                    : kStartTimeout;
+    const Time connection_deadline =
+        std::max(peer.connection_deadline, context_.loop.now() + std::max(timeout, kStartTimeout));
     if (peer.reply.incarnation() != entry.incarnation()) {
       peer = {};
     }
+    peer.connection_deadline = connection_deadline;
     peer.process = process;
+    peer.is_neighbor = is_neighbor;
     peer.has_exited = false;
     peer.reply.clear_device_problem();
     peer.reply.clear_slowness();
     peer.suspicion_time = context_.loop.now() + timeout;
-    round_timer_.start_soon();
+    if (is_neighbor) {
+      round_timer_.start_soon();
+    }
   }
 }
 
@@ -233,15 +301,41 @@ void PeerMonitor::send_heartbeats() {
   round_time_ = now;
   for (ServerId server = 0; server < peers_.size(); ++server) {
     Peer& peer = peers_[server];
-    peer.one_way_round_count = is_responsive(server) ? peer.one_way_round_count + 1 : 0;
+    const bool is_connecting = now < peer.connection_deadline;
+    peer.one_way_round_count =
+        peer.is_neighbor && is_responsive(server) ? peer.one_way_round_count + 1 : 0;
+    if (is_connecting && peer.heartbeat_time == Time::min()) {
+      peer.one_way_round_count = std::min(peer.one_way_round_count, kMaxOneWayRoundCount);
+    }
+    // A handshake takes far more CPU time than a heartbeat, and many start together.
+    if (is_connecting && peer.reply_time == Time::min() && links_.is_handshaking(server)) {
+      peer.suspicion_time = std::max(peer.suspicion_time, now + kMinFailureTimeout);
+    }
     if (peer.one_way_round_count > kMaxOneWayRoundCount) {
       peer.suspicion_time = std::min(peer.suspicion_time, now);
     }
   }
   has_requested_map_ = false;
+  records_block_ = should_record_block();
+  if (records_block_) {
+    context_.positions.commit_within(kReplyCollectionTime);
+  }
   round_timer_.start_after(kPeerHeartbeatInterval);
-  links_.broadcast_heartbeat(create_heartbeat());
+  links_.broadcast_heartbeat(create_heartbeat(), neighbors_);
   callbacks_.on_health_update();
+}
+
+bool PeerMonitor::should_record_block() const {
+  const ServerId own_id = context_.maps.get_own_id();
+  const ServerId start = get_block_start(own_id);
+  if (own_id >= start + kRecorderCount || !is_large_pool(context_.maps.get_map())) {
+    return false;
+  }
+  return std::ranges::none_of(std::views::iota(start, own_id), [&](ServerId server) {
+    return context_.maps.get_map().servers(server).is_up() &&
+           peers_[server].reply_time > round_time_ - 3 * kPeerHeartbeatInterval / 2 &&
+           !peers_[server].reply.is_position_overdue();
+  });
 }
 
 void PeerMonitor::request_confirmations() {
@@ -262,10 +356,15 @@ pb::PeerMessage PeerMonitor::create_heartbeat() const {
   heartbeat.set_incarnation(context_.maps.get_incarnation());
   heartbeat.set_map_epoch(context_.maps.get_map().epoch());
   heartbeat.set_omits_map(true);
+  heartbeat.set_accepts_map_difference(is_upgrade_finalized(context_.maps.get_map()) &&
+                                       !needs_whole_map_);
+  if (parent_) {
+    heartbeat.set_parent(*parent_);
+  }
   if (dropping_peer_) {
     heartbeat.set_dropping_server(*dropping_peer_);
   }
-  for (ServerId server = 0; server < peers_.size(); ++server) {
+  for (const ServerId server : neighbors_) {
     if (is_suspected(server)) {
       heartbeat.add_suspects(server);
     }
@@ -274,6 +373,16 @@ pb::PeerMessage PeerMonitor::create_heartbeat() const {
 }
 
 void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply) {
+  if (reply.has_map_difference()) {
+    offer_map_difference(server, reply.map_difference());
+  }
+  PeerContact& contact = contacts_[server];
+  const bool is_first_contact = contact.reply_time == Time::min();
+  contact.reply_time = context_.loop.now();
+  const auto can_commit = reply.has_can_commit() ? std::optional(reply.can_commit()) : std::nullopt;
+  if (std::exchange(contact.can_commit, can_commit) != can_commit || is_first_contact) {
+    callbacks_.on_health_update();
+  }
   const pb::ClusterMap& map = context_.maps.get_map();
   if (reply.map_epoch() > map.epoch() && !std::exchange(has_requested_map_, true)) {
     pb::PeerMessage message = create_heartbeat();
@@ -289,7 +398,9 @@ void PeerMonitor::handle_reply(ServerId server, const pb::PeerHeartbeatReply& re
     peer.problem_time = context_.loop.now();
   }
   peer.reply = reply;
-  if (reply.is_position_overdue()) {
+  peer.reply.clear_map_difference();
+  if (reply.is_position_overdue() ||
+      (records_block_ && get_block_start(server) == get_block_start(context_.maps.get_own_id()))) {
     context_.positions.add_peer_position(reply.incarnation(),
                                          {reply.saved_epoch(), reply.durable_position()});
   }

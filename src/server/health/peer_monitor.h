@@ -1,4 +1,4 @@
-// Heartbeats: what this server knows about the health of its peers, and its read leases.
+// Heartbeats: what this server knows about the health of its neighbors, and its read leases.
 #pragma once
 
 #include <deque>
@@ -6,13 +6,15 @@
 #include <string>
 #include <vector>
 
+#include "placement/neighborhood.h"
+#include "placement/space_balance.h"
 #include "server/health/device_watchdog.h"
 #include "server/membership/peer_links.h"
 
 namespace flowdisk {
 
 struct PeerState {
-  /// The latest reply of the process that the map names.
+  /// The latest reply of the process that the map names. Only a status if it is no neighbor.
   pb::PeerHeartbeatReply reply;
   /// The peer is suspected from this time on, unless it answers first.
   Time suspicion_time;
@@ -28,6 +30,19 @@ struct PeerState {
   std::vector<ServerId> suspects;
   /// Its machine has refused a connection, or another process has answered, since the latest reply.
   bool has_exited = false;
+  /// When its heartbeat last named this server in `dropping_server`.
+  Time drop_report_time = Time::min();
+};
+
+/// Unlike `PeerState`, this is about whichever process answers for a server.
+struct PeerContact {
+  Time reply_time = Time::min();
+  /// See `pb::PeerHeartbeatReply::can_commit`.
+  std::optional<bool> can_commit;
+  /// Of the latest map that it has reported or was sent.
+  Epoch map_epoch = 0;
+  /// This server is its parent in the `ServerTree`.
+  bool is_child = false;
 };
 
 class PeerMonitor {
@@ -43,22 +58,27 @@ class PeerMonitor {
 
   PeerLinks& get_links() { return links_; }
   const PeerState& get_peer(ServerId server) const { return peers_[server]; }
-  /// Returns true for another server that is up in the map, but silent, crashed or unable to reach
-  /// this one.
+  PeerContact& get_contact(ServerId server) { return contacts_[server]; }
+  const Neighborhood& get_neighborhood() const { return neighborhood_; }
+  /// Ascending.
+  const std::vector<ServerId>& get_neighbors() const { return neighbors_; }
+  /// Returns the start of the latest round of heartbeats.
+  Time get_round_time() const { return round_time_; }
+  /// Returns true for a neighbor that is up in the map, but silent, crashed or unable to reach this
+  /// server.
   bool is_suspected(ServerId server) const;
-  Duration get_suspicion_age(ServerId server) const {
-    return round_time_ - peers_[server].suspicion_time;
-  }
   /// Returns true if the process that the map names has answered within the failure timeout.
   bool is_responsive(ServerId server) const;
-  /// Lists the other servers that are up in the map.
-  std::vector<ServerId> list_up_peers() const;
+  /// Lists the neighbors that are up in the map.
+  std::vector<ServerId> list_up_neighbors() const;
   /// Lists the other servers of which this process has answered no heartbeat, ascending.
   std::vector<ServerId> list_unanswered_peers() const;
   /// See `pb::OpenReply::sole_answered_incarnations`.
   std::vector<uint64_t> list_sole_answered_incarnations() const;
   /// Returns `compute_capacity_factors` for this server's store and the peers' latest replies.
   std::vector<double> list_capacity_factors() const;
+  /// Indexed by server. Zero for a server that is down.
+  std::vector<ServerSpace> list_spaces() const;
   /// Returns an empty string while requests reach this server's device, and complete.
   const std::string& get_device_problem() const { return watchdog_.get_diagnosis().problem; }
   bool is_device_stuck() const { return watchdog_.get_diagnosis().is_stuck; }
@@ -66,10 +86,9 @@ class PeerMonitor {
   /// Reports that a request reached this server's connection and vanished.
   void record_dropped_request() { watchdog_.record_dropped_request(); }
   void forget_dropped_requests() { watchdog_.forget_dropped_requests(); }
-  /// Reports whether this server's own probes go unanswered. A peer's report counts too.
-  void set_drops_large_messages(bool value);
   /// See `PeerHeartbeat::dropping_server`.
   void set_dropping_peer(std::optional<ServerId> peer) { dropping_peer_ = peer; }
+  void set_parent(std::optional<ServerId> parent) { parent_ = parent; }
 
   /// Returns true if no later owner can have written to `group` before `time`. Otherwise asks the
   /// other members for a confirmation. None from before `start_time` counts.
@@ -86,12 +105,21 @@ class PeerMonitor {
   pb::PeerHeartbeatReply& get_own_report() { return own_report_; }
   const pb::PeerHeartbeatReply& get_own_report() const { return own_report_; }
   pb::PeerHeartbeatReply answer_heartbeat(ServerId sender, const pb::PeerHeartbeat& heartbeat);
+  /// See `pb::StatusTable`.
+  pb::PeerHeartbeatReply create_status(ServerId server) const;
+  void adopt_status(ServerId server, const pb::PeerHeartbeatReply& status);
+  void offer_map_difference(ServerId sender, const pb::MapDifference& difference);
   void handle_map();
 
  private:
   struct Peer : PeerState {
     /// From the map.
     std::optional<std::pair<bool, uint64_t>> process;
+    bool is_neighbor = false;
+    /// A process that the map does not name has sent a heartbeat.
+    bool has_seen_successor = false;
+    /// Until then, its first connections may still be opening.
+    Time connection_deadline = Time::min();
     bool needs_confirmation = false;
     /// The consecutive rounds in which it has answered heartbeats, but none of its own has arrived.
     int one_way_round_count = 0;
@@ -100,8 +128,11 @@ class PeerMonitor {
   };
 
   void send_heartbeats();
+  /// See `kBlockServerCount`.
+  bool should_record_block() const;
   void request_confirmations();
   pb::PeerMessage create_heartbeat() const;
+  pb::PeerHeartbeatReply create_own_reply() const;
   void handle_reply(ServerId server, const pb::PeerHeartbeatReply& reply);
   void handle_process_exit(ServerId server);
 
@@ -109,16 +140,21 @@ class PeerMonitor {
   const Duration read_lease_;
   Callbacks callbacks_;
   PeerLinks links_;
+  Neighborhood neighborhood_{context_.maps.get_map()};
+  std::vector<ServerId> neighbors_;
   std::deque<Peer> peers_;
+  std::deque<PeerContact> contacts_;
   /// Unlike `peers_`, it covers all processes of each server. The value is the incarnation of the
   /// answered heartbeats, or 0 if they had several.
   std::map<ServerId, uint64_t> answered_peers_;
   pb::PeerHeartbeatReply own_report_;
   std::optional<ServerId> dropping_peer_;
-  /// When a peer's heartbeat last named this server in `dropping_server`.
-  Time drop_report_time_ = Time::min();
+  std::optional<ServerId> parent_;
+  /// A difference has not applied since the latest map.
+  bool needs_whole_map_ = false;
   DeviceWatchdog watchdog_{context_};
-  /// In this round of heartbeats.
+  /// These two are for this round of heartbeats.
+  bool records_block_ = false;
   bool has_requested_map_ = false;
   Time round_time_ = context_.loop.now();
   Timer round_timer_{context_.loop, [this] { send_heartbeats(); }};

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "placement/merge.h"
+#include "placement/neighborhood.h"
 #include "protocol/metadata_keys.h"
 #include "server/requests/extent_merge.h"
 #include "store/format.h"
@@ -14,7 +15,8 @@ namespace {
 
 static_assert(kMaxMapBytes <= store::kMaxLabelBytes);
 
-/// Maps that servers commit arrive from peers at once. Polling finds those of the manager.
+/// Maps that servers commit arrive from peers at once. Polling finds those of the manager. The
+/// servers of a large pool pass on what they find, and together poll as often as a small pool.
 constexpr Duration kPollInterval = 2s;
 constexpr Duration kFirstMapPollInterval = 200ms;
 /// The saved map serves a metadata restore only: a restarted server joins through etcd.
@@ -190,7 +192,12 @@ void MapReplica::poll() {
     offer_map(std::move(*saved));
   }
   read_map([this](const std::optional<Condition>&) {
-    poll_timer_.start_after(is_pool_confirmed_ ? kPollInterval : kFirstMapPollInterval);
+    const Duration interval = !is_pool_confirmed_ ? kFirstMapPollInterval
+                              : is_large_pool(*map_)
+                                  ? loop_.generate_jitter(2 * kPollInterval * map_->servers_size() /
+                                                          kMaxFullMeshServerCount)
+                                  : kPollInterval;
+    poll_timer_.start_after(interval);
   });
 }
 

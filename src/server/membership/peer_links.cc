@@ -13,6 +13,8 @@ constexpr Duration kSilenceTimeout = 2s;
 constexpr Duration kPathAvoidanceTime = 60s;
 /// Paths whose latest frames are closer together than this are equally good.
 constexpr Duration kActivityTolerance = 400ms;
+/// For the connections to a server that is no neighbor.
+constexpr Duration kIdleTimeout = 10s;
 /// A peer stops reading a connection at twice this many requests, which would stop its heartbeats.
 constexpr int kMaxPriorityCallCount = 128;
 
@@ -26,22 +28,24 @@ bool is_awaited_by_host(const pb::SyncRequest& request) {
 PeerLinks::PeerLinks(const ServerContext& context, Network& network, Callbacks callbacks)
     : context_(context), network_(network), callbacks_(std::move(callbacks)) {}
 
-void PeerLinks::broadcast_heartbeat(pb::PeerMessage message) {
+void PeerLinks::broadcast_heartbeat(pb::PeerMessage message, std::span<const ServerId> neighbors) {
   message.set_pool_id(context_.maps.get_map().pool_id());
   message.set_connection_class(pb::CLASS_PRIORITY);
-  const auto server_count = static_cast<size_t>(context_.maps.get_map().servers_size());
-  links_.resize(std::max(links_.size(), server_count));
-  sync_links_.resize(links_.size());
+  resize_links();
   // Silence is measured up to the previous broadcast, so a pause of this process closes nothing.
   const Time previous_time = std::exchange(broadcast_time_, context_.loop.now());
-  for (ServerId server = 0; server < server_count; ++server) {
+  for (ServerId server = 0; server < links_.size(); ++server) {
     const pb::ServerEntry& entry = context_.maps.get_map().servers(server);
-    if (server == context_.maps.get_own_id() || entry.mode() == pb::ServerEntry::REMOVED) {
-      continue;
-    }
+    const bool is_needed = std::ranges::binary_search(neighbors, server) ||
+                           (entry.mode() != pb::ServerEntry::REMOVED &&
+                            use_times_[server] > previous_time - kIdleTimeout);
     for (int path = 0; path < entry.addresses_size(); ++path) {
       Link& link = links_[server][path];
       close_silent_link(server, path, link, previous_time);
+      if (!is_needed && link.call_count == 0) {
+        link = {};
+        continue;
+      }
       if (!link.channel) {
         connect(server, path);
       }
@@ -53,6 +57,12 @@ void PeerLinks::broadcast_heartbeat(pb::PeerMessage message) {
       maintain_sync_link(server, path, previous_time, message);
     }
   }
+}
+
+void PeerLinks::resize_links() {
+  links_.resize(context_.maps.get_map().servers_size());
+  sync_links_.resize(links_.size());
+  use_times_.resize(links_.size(), Time::min());
 }
 
 void PeerLinks::maintain_sync_link(ServerId server, uint32_t path, Time previous_time,
@@ -78,24 +88,20 @@ void PeerLinks::maintain_sync_link(ServerId server, uint32_t path, Time previous
 }
 
 void PeerLinks::send(ServerId server, const pb::PeerMessage& message) {
-  if (Link* link = choose_link(server)) {
+  if (Link* link = open_link(server)) {
     link->channel->send(MessageType::kPeer, message);
   }
 }
 
-void PeerLinks::broadcast_map() {
-  pb::PeerMessage message;
-  *message.mutable_map() = context_.maps.get_map();
-  const std::string body = message.SerializeAsString();
-  for (ServerId server = 0; server < links_.size(); ++server) {
-    if (Link* link = choose_link(server)) {
-      link->channel->send(MessageType::kPeer, std::as_bytes(std::span(body)));
-    }
-  }
+bool PeerLinks::is_handshaking(ServerId server) const {
+  return server < links_.size() &&
+         std::ranges::any_of(
+             links_[server],
+             [](const Link& link) { return link.channel && link.channel->is_handshaking(); });
 }
 
 void PeerLinks::send_sync_request(ServerId server, pb::SyncRequest request, SyncCallback on_reply) {
-  Link* link = choose_link(server);
+  Link* link = open_link(server);
   // Writes wait for the fences.
   if (link != nullptr && !request.has_fences() &&
       !(is_awaited_by_host(request) && link->call_count < kMaxPriorityCallCount)) {
@@ -114,10 +120,23 @@ void PeerLinks::send_sync_request(ServerId server, pb::SyncRequest request, Sync
   link->channel->send(MessageType::kPeer, message);
 }
 
-PeerLinks::Link* PeerLinks::choose_link(ServerId server) {
-  if (server >= links_.size()) {
+PeerLinks::Link* PeerLinks::open_link(ServerId server) {
+  resize_links();
+  const pb::ServerEntry& entry = context_.maps.get_map().servers(server);
+  if (server == context_.maps.get_own_id() || entry.mode() == pb::ServerEntry::REMOVED) {
     return nullptr;
   }
+  // A server that refuses connections costs one attempt per round of heartbeats.
+  if (std::exchange(use_times_[server], context_.loop.now()) < broadcast_time_ &&
+      choose_link(server) == nullptr) {
+    for (int path = 0; path < entry.addresses_size(); ++path) {
+      connect(server, path);
+    }
+  }
+  return choose_link(server);
+}
+
+PeerLinks::Link* PeerLinks::choose_link(ServerId server) {
   // Half of the server pairs prefer each path.
   static_assert(kMaxPathCount == 2);
   uint32_t path = (server + context_.maps.get_own_id()) % kMaxPathCount;
@@ -143,7 +162,10 @@ Time PeerLinks::get_timeout_time(ServerId server, uint32_t path) const {
 }
 
 void PeerLinks::close_silent_link(ServerId server, uint32_t path, Link& link, Time previous_time) {
-  if (link.channel && previous_time - link.activity_time > kSilenceTimeout) {
+  // The network ends a handshake that does not advance. Another one would only add to the load.
+  if (link.channel && link.channel->is_handshaking()) {
+    link.activity_time = context_.loop.now();
+  } else if (link.channel && previous_time - link.activity_time > kSilenceTimeout) {
     if (link.has_answered) {
       timeout_times_[{server, path}] = previous_time;
     }

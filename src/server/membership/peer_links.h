@@ -1,5 +1,6 @@
-// The server's outgoing connections to the other servers, one per path. While it copies data from
-// a server, a second connection per path keeps that data from delaying the heartbeats.
+// The server's outgoing connections to its neighbors, and to the other servers while it sends them
+// requests, one per path. While it copies data from a server, a second connection per path keeps
+// that data from delaying the heartbeats.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -7,6 +8,8 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <span>
+#include <vector>
 
 #include "protocol/channel.h"
 #include "protocol/peer.pb.h"
@@ -26,11 +29,13 @@ class PeerLinks {
 
   PeerLinks(const ServerContext& context, Network& network, Callbacks callbacks);
 
-  /// Sends on every path to every server, after it has replaced the failed and silent connections.
-  void broadcast_heartbeat(pb::PeerMessage message);
-  /// Sends on one path, if there is a connection.
+  /// Sends on every path to `neighbors`, which ascend, and to the other servers that are in use,
+  /// after it has replaced the failed and silent connections.
+  void broadcast_heartbeat(pb::PeerMessage message, std::span<const ServerId> neighbors);
+  /// Sends on one path. The message is lost if the connection fails.
   void send(ServerId server, const pb::PeerMessage& message);
-  void broadcast_map();
+  /// Returns true if the TLS handshake of a heartbeat connection to `server` is in progress.
+  bool is_handshaking(ServerId server) const;
   void send_sync_request(ServerId server, pb::SyncRequest request, SyncCallback on_reply);
 
  private:
@@ -52,6 +57,9 @@ class PeerLinks {
     SyncCallback on_reply;
   };
 
+  void resize_links();
+  /// Connects first if no path has a connection. Returns null for a removed server.
+  Link* open_link(ServerId server);
   Link* choose_link(ServerId server);
   /// Returns `Time::min()` unless the path is still avoided.
   Time get_timeout_time(ServerId server, uint32_t path) const;
@@ -74,6 +82,8 @@ class PeerLinks {
   /// Indexed by server. A deque keeps references valid as the pool grows.
   std::deque<std::array<Link, kMaxPathCount>> links_;
   std::deque<SyncLinks> sync_links_;
+  /// Indexed by server: the time of the latest message outside a round of heartbeats.
+  std::vector<Time> use_times_;
   /// When a connection that had answered last timed out, by server and path.
   absl::btree_map<std::pair<ServerId, uint32_t>, Time> timeout_times_;
   absl::btree_map<uint64_t, SyncCall> calls_;

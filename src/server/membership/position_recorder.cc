@@ -11,7 +11,7 @@ namespace {
 
 /// Bounds the age of a rollback that goes undetected after a crash of every server.
 constexpr Duration kMinInterval = 250ms;
-/// Limits a pool to 256 records per second.
+/// Limits the servers' own records to 256 per second. See `kBlockServerCount` for the others.
 constexpr Duration kIntervalPerServer = Duration(1s) / 256;
 constexpr Duration kOverdueDelay = 500ms;
 
@@ -42,6 +42,12 @@ bool PositionRecorder::is_overdue() const {
 
 void PositionRecorder::add_peer_position(uint64_t incarnation, StorePosition position) {
   peer_positions_[incarnation].raise_to(position);
+}
+
+void PositionRecorder::commit_within(Duration delay) {
+  if (maps_.has_joined() && timer_.is_pending()) {
+    timer_.start_no_later_than(loop_.now() + delay);
+  }
 }
 
 std::optional<MetadataTransaction> PositionRecorder::create_transaction() const {

@@ -39,6 +39,8 @@ class PositionRecorder {
   /// Returns true while etcd does not take this server's record, so that its peers must write it.
   bool is_overdue() const;
   void add_peer_position(uint64_t incarnation, StorePosition position);
+  /// Advances the next commit, unless one is in flight.
+  void commit_within(Duration delay);
   /// Returns nothing if etcd has every position. A process that stops commits the result last. It
   /// has no condition, so that it also wins against a commit in flight.
   std::optional<MetadataTransaction> create_transaction() const;

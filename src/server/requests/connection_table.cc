@@ -22,11 +22,12 @@ pb::ClientMessage create_unsolicited_notice(const ServerContext& context) {
 }  // namespace
 
 ConnectionTable::ConnectionTable(const ServerContext& context, Network& network, IoService& io,
-                                 PeerMonitor& monitor, SpeedMonitor& speed)
+                                 PeerMonitor& monitor, SpeedMonitor& speed, Membership& membership)
     : context_(context),
       io_(io),
       monitor_(monitor),
       speed_(speed),
+      membership_(membership),
       forwarder_(context.loop, network) {
   sweep_timer_.start_after(kDataLinkSilenceTimeout);
 }
@@ -115,16 +116,14 @@ uint32_t ConnectionTable::count_hosts() const {
   return names.size();
 }
 
-HostReach ConnectionTable::survey_hosts(EchoSize requested_size, Time start_time) {
+HostReach ConnectionTable::survey_hosts(Time start_time) {
   constexpr Duration kEchoInterval = 1s;
-  // A host without `supports_echo` pings an idle route after 3.5 s at the latest.
   constexpr Duration kEchoLifetime = 4s;
   const Time now = context_.loop.now();
   pb::ClientMessage request = create_notice(context_);
   request.mutable_notice()->set_is_unsolicited(true);
   request.mutable_notice()->set_requests_echo(true);
   absl::flat_hash_set<std::string_view> connected_names;
-  absl::flat_hash_set<std::string_view> unsupported_names;
   // By host name: the connection with the latest echo.
   std::map<std::string_view, const InboundConnection*> reached_hosts;
   for (const auto& [id, connection] : connections_) {
@@ -132,34 +131,19 @@ HostReach ConnectionTable::survey_hosts(EchoSize requested_size, Time start_time
       continue;
     }
     connected_names.insert(connection->host_name);
-    if (!connection->supports_echo.has_value()) {
-      continue;
-    }
-    const bool supports_echo = *connection->supports_echo;
-    const EchoSize supported_size = supports_echo ? EchoSize::kLarge : EchoSize::kSmall;
-    const EchoSize size =
-        requested_size == EchoSize::kLargeIfSupported ? supported_size : requested_size;
-    const auto index = std::to_underlying(size);
-    if (!supports_echo) {
-      unsupported_names.insert(connection->host_name);
-    }
-    if (connection->echo_times[index] >= std::max(start_time, now - kEchoLifetime)) {
+    if (connection->echo_time >= std::max(start_time, now - kEchoLifetime)) {
       const InboundConnection*& latest = reached_hosts[connection->host_name];
-      if (latest == nullptr || latest->echo_times[index] < connection->echo_times[index]) {
+      if (latest == nullptr || latest->echo_time < connection->echo_time) {
         latest = connection.get();
       }
     }
-    if (supports_echo &&
-        connection->echo_request_times[index] < std::max(start_time, now - kEchoInterval)) {
-      connection->echo_request_times[index] = now;
+    if (connection->echo_request_time < std::max(start_time, now - kEchoInterval)) {
+      connection->echo_request_time = now;
       connection->send(MessageType::kClient, request,
-                       size == EchoSize::kLarge
-                           ? Payload::create(Buffer::allocate_zeroed(kProbeBytes))
-                           : Payload{});
+                       Payload::create(Buffer::allocate_zeroed(kProbeBytes)));
     }
   }
   HostReach reach{connected_names.size(), reached_hosts.size()};
-  reach.unsupported_count = unsupported_names.size();
   for (int server = 0; server < context_.maps.get_map().servers_size(); ++server) {
     const size_t host_count = std::ranges::count_if(reached_hosts, [&](const auto& host) {
       const std::vector<bool>& is_reached = host.second->is_server_reached;
@@ -177,21 +161,14 @@ Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& conn
   connection->has_received_since_sweep = true;
   connection->frame_time = context_.loop.now();
   connection->activity_number = ++activity_count_;
-  if (connection->supports_echo == false) {
-    connection->echo_times[std::to_underlying(EchoSize::kSmall)] = context_.loop.now();
-  }
   if (frame.type == MessageType::kIoRequest && !connection->host_name.empty()) {
     speed_.record_request(frame.payload.data.size());
     update_load_notice(*connection, frame);
     return io_.handle_request(connection, frame);
   }
   if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
-    if (message.has_ping() && !connection->supports_echo.has_value()) {
-      connection->supports_echo = message.ping().supports_echo();
-    }
     if (message.ping().is_echo()) {
-      const EchoSize size = frame.payload.data.empty() ? EchoSize::kSmall : EchoSize::kLarge;
-      connection->echo_times[std::to_underlying(size)] = context_.loop.now();
+      connection->echo_time = context_.loop.now();
       connection->is_server_reached.assign(context_.maps.get_map().servers_size(), false);
       for (const ServerId server : message.ping().reached_servers()) {
         if (server < connection->is_server_reached.size()) {
@@ -286,31 +263,27 @@ Result<> ConnectionTable::handle_peer_message(const SharedConnection& connection
     // To the sender, this server is silent. The one whose etcd is of another pool logs the cause.
     return {};
   }
-  if (message.has_heartbeat()) {
-    apply_connection_class(*connection->channel, message.connection_class());
-    // The sender is unknown until this server has the map that added it.
-    if (const auto sender =
-            find_server(context_.maps.get_map(), connection->channel->get_peer().name)) {
-      pb::PeerMessage reply;
-      *reply.mutable_heartbeat_reply() = monitor_.answer_heartbeat(*sender, message.heartbeat());
-      connection->send(MessageType::kPeer, reply);
-    }
-    return {};
-  }
   if (message.has_probe()) {
     apply_connection_class(*connection->channel, message.connection_class());
     message.clear_connection_class();
     connection->send(MessageType::kPeer, message, payload);
     return {};
   }
-  if (message.has_map()) {
-    Result<> valid = validate_cluster_map(message.map());
-    if (valid) {
-      context_.maps.offer_map(std::move(*message.mutable_map()));
-    }
-    return valid;
+  if (message.has_sync_request()) {
+    return answer_sync_request(context_, connection, message.sync_request());
   }
-  return answer_sync_request(context_, connection, message.sync_request());
+  // The sender is unknown until this server has the map that added it.
+  const auto sender = find_server(context_.maps.get_map(), connection->channel->get_peer().name);
+  if (!message.has_heartbeat()) {
+    return sender ? membership_.handle_message(*sender, message) : Result<>();
+  }
+  apply_connection_class(*connection->channel, message.connection_class());
+  if (sender) {
+    pb::PeerMessage reply;
+    *reply.mutable_heartbeat_reply() = monitor_.answer_heartbeat(*sender, message.heartbeat());
+    connection->send(MessageType::kPeer, reply);
+  }
+  return {};
 }
 
 void ConnectionTable::limit_connections(const std::string& host_name) {
@@ -339,7 +312,7 @@ void ConnectionTable::close_connection(uint64_t id) {
 bool ConnectionTable::is_frame_expected(const InboundConnection& connection) {
   return connection.channel->get_peer().role != Role::kHost ||
          connection.get_incomplete_count() > 0 || connection.channel->get_queued_bytes() > 0 ||
-         std::ranges::max(connection.echo_request_times) > std::ranges::max(connection.echo_times);
+         connection.echo_request_time > connection.echo_time;
 }
 
 void ConnectionTable::close_silent_connections() {

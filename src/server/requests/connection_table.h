@@ -6,7 +6,7 @@
 
 #include "forwarding/forwarder.h"
 #include "server/device/policy_demand_table.h"
-#include "server/health/speed_monitor.h"
+#include "server/membership/membership.h"
 #include "server/requests/io_service.h"
 
 namespace flowdisk {
@@ -14,7 +14,7 @@ namespace flowdisk {
 class ConnectionTable {
  public:
   ConnectionTable(const ServerContext& context, Network& network, IoService& io,
-                  PeerMonitor& monitor, SpeedMonitor& speed);
+                  PeerMonitor& monitor, SpeedMonitor& speed, Membership& membership);
   ~ConnectionTable();
 
   void add_connection(std::unique_ptr<Connection> accepted);
@@ -27,7 +27,7 @@ class ConnectionTable {
   /// Counts the hosts that have a direct connection.
   uint32_t count_hosts() const;
   /// See `HostSurvey`.
-  HostReach survey_hosts(EchoSize size, Time start_time);
+  HostReach survey_hosts(Time start_time);
 
  private:
   using SharedConnection = std::shared_ptr<InboundConnection>;
@@ -54,6 +54,7 @@ class ConnectionTable {
   IoService& io_;
   PeerMonitor& monitor_;
   SpeedMonitor& speed_;
+  Membership& membership_;
   Forwarder forwarder_;
   PolicyDemandTable policy_demands_{context_.loop};
   std::map<uint64_t, SharedConnection> connections_;

@@ -35,12 +35,9 @@ class InboundConnection {
   /// Higher for a connection whose latest frame, or whose start, is more recent.
   uint64_t activity_number = 0;
   uint64_t io_reply_count = 0;
-  /// `pb::Ping::supports_echo` of the first ping, which may be lost with a large packet. If it is
-  /// false, any frame counts as a small echo.
-  std::optional<bool> supports_echo;
-  /// These two are indexed by `EchoSize`.
-  std::array<Time, 2> echo_times{Time::min(), Time::min()};
-  std::array<Time, 2> echo_request_times{Time::min(), Time::min()};
+  /// These two are of large echoes.
+  Time echo_time = Time::min();
+  Time echo_request_time = Time::min();
   /// Indexed by server: `pb::Ping::reached_servers` of the latest echo.
   std::vector<bool> is_server_reached;
   /// Earlier heartbeats give this connection no read lease. See `RequestHints::follows_silence`.

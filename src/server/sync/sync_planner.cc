@@ -17,7 +17,6 @@ constexpr int kMaxSyncCountPerSource = 4;
 constexpr Duration kUrgentRetryDelay = 20ms;
 constexpr Duration kSyncRetryDelay = 2s;
 constexpr Duration kApprovalRetryDelay = 100ms;
-/// Batches the promotions of a rebuild into few map changes.
 constexpr Duration kProposalDelay = 500ms;
 /// For a group that has no complete member.
 constexpr Duration kUrgentProposalDelay = 20ms;
@@ -36,11 +35,21 @@ std::map<GroupId, std::vector<StoredRange>> list_superseded_doubts(const BlockSt
 
 }  // namespace
 
-SyncPlanner::SyncPlanner(const ServerContext& context, PeerMonitor& monitor)
-    : context_(context), monitor_(monitor) {}
+SyncPlanner::SyncPlanner(const ServerContext& context, PeerMonitor& monitor, Task on_finished)
+    : context_(context), monitor_(monitor), on_finished_(std::move(on_finished)) {}
 
 bool SyncPlanner::has_copied_fences(GroupId group) const {
   return entries_.at(group).has_copied_fences || !is_enforced(SafetyRule::kCopyFences);
+}
+
+std::vector<GroupId> SyncPlanner::list_finished_groups() const {
+  std::vector<GroupId> groups;
+  for (const auto& [group, entry] : entries_) {
+    if (entry.progress.is_done && entry.plan.task != SyncTask::kPrepareMerge) {
+      groups.push_back(group);
+    }
+  }
+  return groups;
 }
 
 uint64_t SyncPlanner::estimate_remaining_bytes() const {
@@ -359,6 +368,7 @@ void SyncPlanner::start_last_step(GroupId group, Entry& entry) {
 
 void SyncPlanner::finish_plan(GroupId group, Entry& entry) {
   entry.progress.is_done = true;
+  on_finished_();
   const pb::ClusterMap& map = context_.maps.get_map();
   const bool is_urgent = count_live_copies(map, map.groups(static_cast<int>(group))) == 0;
   proposal_timer_.start_no_later_than(context_.loop.now() +
@@ -407,7 +417,6 @@ std::optional<pb::ClusterMap> SyncPlanner::compute_next_map() {
   const pb::ClusterMap& map = context_.maps.get_map();
   const ServerId own_id = context_.maps.get_own_id();
   std::vector<MergeStart> starts;
-  std::vector<Promotion> promotions;
   std::vector<GroupId> settled_groups;
   for (auto& [group, entry] : entries_) {
     const auto has_disputes = [&] { return may_have_disputes(group, entry.progress); };
@@ -416,17 +425,13 @@ std::optional<pb::ClusterMap> SyncPlanner::compute_next_map() {
       if (const bool is_disputed = has_disputes(); !is_disputed || can_arbitrate(state, own_id)) {
         starts.push_back({group, entry.plan.group_epoch, entry.plan.merge_servers, is_disputed});
       }
-    } else if (entry.progress.is_done) {
-      promotions.push_back({group, entry.plan.group_epoch});
-    } else if (is_merge_base(state, own_id) && has_arbiters(state) && !has_disputes()) {
+    } else if (!entry.progress.is_done && is_merge_base(state, own_id) && has_arbiters(state) &&
+               !has_disputes()) {
       settled_groups.push_back(group);
     }
   }
   if (!starts.empty()) {
     return start_merges(map, starts);
-  }
-  if (!promotions.empty()) {
-    return promote_members(map, own_id, promotions);
   }
   if (!settled_groups.empty()) {
     return settle_merges(map, settled_groups);

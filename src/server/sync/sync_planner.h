@@ -1,5 +1,5 @@
 // Makes this server's store follow the map: copies fences, prepares merges, schedules the
-// synchronization of each incomplete membership, and commits their results.
+// synchronization of each incomplete membership, and commits the starts and ends of merges.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -19,10 +19,13 @@ namespace flowdisk {
 
 class SyncPlanner {
  public:
-  SyncPlanner(const ServerContext& context, PeerMonitor& monitor);
+  /// `on_finished` runs when `list_finished_groups` has grown.
+  SyncPlanner(const ServerContext& context, PeerMonitor& monitor, Task on_finished);
 
   /// Returns true if this incomplete member may accept the group's requests.
   bool has_copied_fences(GroupId group) const;
+  /// Lists the groups in which only the promotion of this server is left.
+  std::vector<GroupId> list_finished_groups() const;
   uint64_t get_copied_bytes() const { return copied_bytes_; }
   uint64_t estimate_remaining_bytes() const;
   /// Returns by how much the source's copy of `group` was larger than the local one is.
@@ -93,6 +96,7 @@ class SyncPlanner {
 
   const ServerContext context_;
   PeerMonitor& monitor_;
+  Task on_finished_;
   RollbackRepair rollback_repair_{context_, monitor_.get_links()};
   std::map<GroupId, Entry> entries_;
   /// The end of each group's wait. It stays until the group has two complete copies, so that a

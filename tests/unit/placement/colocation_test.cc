@@ -2,6 +2,7 @@
 
 #include "placement/machines.h"
 #include "placement/map_transitions.h"
+#include "unit/placement/single_transitions.h"
 
 namespace flowdisk {
 namespace {

@@ -5,6 +5,7 @@
 #include "placement/copy_separation.h"
 #include "placement/home_assignment.h"
 #include "placement/map_transitions.h"
+#include "unit/placement/single_transitions.h"
 
 namespace flowdisk {
 namespace {
@@ -52,7 +53,7 @@ pb::ClusterMap add_running_server(const pb::ClusterMap& map, const ServerDescrip
 }
 
 /// Ignores failure domains.
-uint32_t count_groups_on_one_machine(pb::ClusterMap map) {
+uint32_t count_colocated_groups_by_machine(pb::ClusterMap map) {
   for (pb::ServerEntry& entry : *map.mutable_servers()) {
     entry.clear_failure_domain();
   }
@@ -78,14 +79,14 @@ TEST(Machines, HoldOneCopyThroughEveryTransition) {
     for (ServerId server = 0; server < 9; ++server) {
       EXPECT_NEAR(count_memberships(map, server), 2.0 * map.groups_size() / 9, 1);
     }
-    EXPECT_EQ(count_groups_on_one_machine(map), 0);
+    EXPECT_EQ(count_colocated_groups_by_machine(map), 0);
     map = add_running_server(map, {"added", {"a:1"}, domain});
-    EXPECT_EQ(count_groups_on_one_machine(map), 0);
+    EXPECT_EQ(count_colocated_groups_by_machine(map), 0);
     map = complete_moves(drain_server(map, "server-3").value());
-    EXPECT_EQ(count_groups_on_one_machine(map), 0);
+    EXPECT_EQ(count_colocated_groups_by_machine(map), 0);
     map = evict_servers(map, std::array{Eviction{6}, Eviction{7}, Eviction{8}});
     EXPECT_EQ(summarize_groups(map).unavailable_count, 0);
-    EXPECT_EQ(count_groups_on_one_machine(complete_moves(map)), 0);
+    EXPECT_EQ(count_colocated_groups_by_machine(complete_moves(map)), 0);
   }
 }
 

@@ -9,6 +9,7 @@
 #include "placement/map_transitions.h"
 #include "placement/merge.h"
 #include "sim/runtime/random.h"
+#include "unit/placement/single_transitions.h"
 
 namespace flowdisk {
 namespace {

@@ -4,6 +4,7 @@
 
 #include "placement/machines.h"
 #include "placement/map_transitions.h"
+#include "unit/placement/single_transitions.h"
 
 namespace flowdisk {
 namespace {
@@ -33,9 +34,12 @@ class VoluntaryEviction : public testing::Test {
 
   /// Returns true if the map has changed.
   bool apply_departure(ServerId server, const std::string& reason = "test") {
-    const std::optional<pb::ClusterMap> next = update_departure(map, server, reason, spaces);
-    map = next.value_or(map);
-    return next.has_value();
+    const bool should_depart = !reason.empty() && can_depart(map, server, spaces);
+    if (should_depart == is_departing(map.servers(server))) {
+      return false;
+    }
+    map = change_membership(map, {.departures = {{server, should_depart ? reason : ""}}});
+    return true;
   }
 
   void promote_server(ServerId server) {

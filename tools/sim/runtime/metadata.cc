@@ -12,20 +12,30 @@ class SimMetadata::Handle final : public MetadataStore {
 
   void read(MetadataRange range,
             Callback<void(Result<std::vector<MetadataEntry>>)> on_done) override {
-    call([&store = store_, range = std::move(range)] { return store.read_now(range); },
+    size_t byte_count = 0;
+    if (store_.options_.kibibyte_cost > 0s) {
+      for (const MetadataEntry& entry : store_.read_now(range)) {
+        byte_count += entry.value.size();
+      }
+    }
+    call([&store = store_, range = std::move(range)] { return store.read_now(range); }, byte_count,
          std::move(on_done));
   }
 
   void commit(MetadataTransaction transaction, Callback<void(Result<int64_t>)> on_done) override {
+    size_t byte_count = 0;
+    for (const MetadataTransaction::Mutation& mutation : transaction.mutations) {
+      byte_count += mutation.value ? mutation.value->size() : 0;
+    }
     call([&store = store_,
           transaction = std::move(transaction)] { return store.commit_now(transaction); },
-         std::move(on_done));
+         byte_count, std::move(on_done));
   }
 
  private:
   /// A request that is on its way executes even if the caller crashes.
   template <typename Value, typename Function>
-  void call(Function execute, Callback<void(Result<Value>)> on_done) {
+  void call(Function execute, size_t byte_count, Callback<void(Result<Value>)> on_done) {
     if (process_.has_crashed()) {
       return;
     }
@@ -33,9 +43,16 @@ class SimMetadata::Handle final : public MetadataStore {
     Random& random = store_.simulation_.get_random();
     const std::string& machine = process_.get_machine();
     Duration request_delay = random.generate_duration(options.latency);
-    const Duration round_trip = request_delay + random.generate_duration(options.latency);
+    Duration round_trip = request_delay + random.generate_duration(options.latency);
     bool is_executed = store_.is_available_ && !store_.is_blocked(machine, kMachine);
     bool is_answered = is_executed && !store_.is_blocked(kMachine, machine);
+    if (const Duration service_time =
+            is_executed ? store_.enqueue_call(request_delay, byte_count) : 0s;
+        service_time > 0s) {
+      request_delay += service_time;
+      round_trip += service_time;
+      is_answered &= round_trip <= options.timeout;
+    }
     if (is_executed && random.generate_bool(options.timeout_probability)) {
       is_answered = false;
       is_executed = random.generate_bool(0.7);
@@ -68,6 +85,17 @@ class SimMetadata::Handle final : public MetadataStore {
 
 std::unique_ptr<MetadataStore> SimMetadata::open(SimProcess& process) {
   return std::make_unique<Handle>(*this, process);
+}
+
+Duration SimMetadata::enqueue_call(Duration request_delay, size_t byte_count) {
+  const Duration cost = options_.call_cost + options_.kibibyte_cost * byte_count / kKiB;
+  if (cost == 0s) {
+    return cost;
+  }
+  const Time arrival_time = simulation_.now() + request_delay;
+  queue_end_time_ = std::max(queue_end_time_, arrival_time) + cost;
+  busy_time_ += cost;
+  return queue_end_time_ - arrival_time;
 }
 
 std::vector<MetadataEntry> SimMetadata::read_now(const MetadataRange& range) const {

@@ -24,6 +24,11 @@ struct MetadataOptions {
   /// is dropped, applied at once, or applied after `late_delay`.
   double timeout_probability = 0;
   DurationRange late_delay{1s, 5s};
+  /// The store works on one call at a time, for `call_cost` plus `kibibyte_cost` for each KiB of
+  /// values that it returns or receives. A transaction costs that even if its condition is false,
+  /// and a call that waits beyond its timeout still executes.
+  Duration call_cost{};
+  Duration kibibyte_cost{};
 };
 
 class SimMetadata {
@@ -47,6 +52,8 @@ class SimMetadata {
   std::optional<MetadataEntry> find_entry(const std::string& key) const;
   Result<int64_t> commit_now(const MetadataTransaction& transaction);
   int64_t get_revision() const { return revision_; }
+  /// Returns the sum of the costs of all calls.
+  Duration get_busy_time() const { return busy_time_; }
   /// Models a new etcd cluster, which repeats the revisions of the previous one.
   void set_revision(int64_t revision) { revision_ = revision; }
   /// `observer` runs after each applied transaction.
@@ -57,6 +64,8 @@ class SimMetadata {
  private:
   class Handle;
 
+  /// Queues a call that arrives after `request_delay`, and returns its time in the store.
+  Duration enqueue_call(Duration request_delay, size_t byte_count);
   bool is_blocked(const std::string& source, const std::string& destination) const {
     return network_ != nullptr && network_->is_blocked(source, destination);
   }
@@ -67,6 +76,8 @@ class SimMetadata {
   absl::btree_map<std::string, MetadataEntry> entries_;
   int64_t revision_ = 1;
   bool is_available_ = true;
+  Time queue_end_time_;
+  Duration busy_time_{};
   Callback<void(const MetadataTransaction&)> commit_observer_;
   Lifetime lifetime_;
 };

@@ -10,6 +10,7 @@
 #include "check/stalls.h"
 #include "frontend/request.h"
 #include "placement/merge.h"
+#include "placement/neighborhood.h"
 #include "placement/voluntary_eviction.h"
 #include "sim/cluster/slow_index_store.h"
 #include "sim/cluster/stored_data.h"
@@ -51,6 +52,13 @@ ClusterOptions choose_cluster(Random& random, uint64_t seed) {
     options.server.read_lease = 0s;
   }
   options.server.has_rebuild_reserve = random.generate_bool(0.7);
+  if (seed >= kFirstLargePoolSeed) {
+    options.server_count = choose_count(kMaxFullMeshServerCount + 1, 40);
+    options.servers_per_machine = choose_count(1, 4);
+    options.layout.group_count = choose_count(16, 48);
+    options.metadata.call_cost = 100us * choose_count(1, 10);
+    options.metadata.kibibyte_cost = 50us;
+  }
   if (seed % 5 == 0) {
     options.servers_per_machine = (options.server_count + 1) / 2;
   }
@@ -94,7 +102,7 @@ class SeedRun {
 
   SeedResult execute() {
     // Small leaves take more space than a full store has.
-    if (random_.generate_bool(0.04) &&
+    if (random_.generate_bool(0.04) && !is_large_pool(cluster_.get_map()) &&
         cluster_.get_options().server.index_options.node_limits.entry_count ==
             NodeLimits().entry_count) {
       fill_pool();

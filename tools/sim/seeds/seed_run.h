@@ -14,6 +14,8 @@ inline constexpr uint64_t kFirstMigrationSeed = 1'000'000;
 /// From this seed on, the NBD connections of odd seeds survive the crashes of their agents. In the
 /// others, the socket holder ends too.
 inline constexpr uint64_t kFirstRetentionSeed = 30'000'000;
+/// From this seed on, the pool is large enough for neighbors, and etcd takes time per call.
+inline constexpr uint64_t kFirstLargePoolSeed = 2'000'000'000;
 
 /// From this seed on, the stores have format 2, mostly with a tiny cache. Half of them have
 /// live migrations.

@@ -1,0 +1,138 @@
+#include "placement/membership_change.h"
+
+#include <algorithm>
+
+#include "base/safety_rule.h"
+#include "placement/group_reconciler.h"
+#include "placement/map_transitions.h"
+#include "placement/merge.h"
+#include "placement/unused_epoch.h"
+
+namespace flowdisk {
+namespace {
+
+pb::Member* find_mutable_member(pb::Group& group, ServerId server) {
+  return const_cast<pb::Member*>(find_member(group, server));
+}
+
+/// A server that never joined has acknowledged nothing, so its empty copies are current.
+bool is_restart(const pb::ServerEntry& entry, const JoinRequest& request) {
+  return entry.incarnation() != request.incarnation && entry.store_id() != 0;
+}
+
+bool is_store_stale(const pb::ServerEntry& entry, const JoinRequest& request) {
+  return is_restart(entry, request) && is_enforced(SafetyRule::kDetectStaleStore) &&
+         (entry.store_id() != request.store_id ||
+          request.recovered_position.is_behind(get_store_position(entry)) ||
+          request.recovered_position.is_behind(request.witnessed_position));
+}
+
+/// Accounts for a new process of `server`. The new group epoch makes hosts resend the writes that
+/// only the old process answered.
+void restart_member(Epoch epoch, pb::Group& group, ServerId server, bool is_stale) {
+  if (is_stale) {
+    forget_holdings(group, server);
+  }
+  pb::Member* member = find_mutable_member(group, server);
+  if (member == nullptr) {
+    return;
+  }
+  group.set_epoch(epoch);
+  if (is_stale) {
+    member->set_state(pb::Member::BACKFILLING);
+    member->set_join_epoch(epoch);
+  } else if (member->state() == pb::Member::COMPLETE &&
+             is_enforced(SafetyRule::kVerifyAfterRestart)) {
+    member->set_state(pb::Member::UNVERIFIED);
+  }
+}
+
+void apply_join(pb::ClusterMap& next, const JoinRequest& request) {
+  pb::ServerEntry& entry = *next.mutable_servers(request.server);
+  if (is_restart(entry, request)) {
+    const bool is_stale = is_store_stale(entry, request);
+    for (pb::Group& group : *next.mutable_groups()) {
+      restart_member(next.epoch(), group, request.server, is_stale);
+    }
+  }
+  if (entry.incarnation() != request.incarnation) {
+    entry.set_store_id(request.store_id);
+    entry.set_incarnation(request.incarnation);
+    entry.set_merging_incarnation(request.incarnation);
+    set_store_position(entry, request.recovered_position);
+    entry.set_boot_id(request.boot_id);
+  } else if (entry.durable_position() == kUnreachablePosition) {
+    // Another process has failed to read the log on a shared volume. This one has lost nothing.
+    set_store_position(entry, request.recovered_position);
+  }
+  if (!entry.is_up()) {
+    entry.mutable_unreachable_servers()->Assign(request.unreachable_servers.begin(),
+                                                request.unreachable_servers.end());
+  }
+  entry.set_capacity_bytes(request.capacity_bytes);
+  entry.set_is_up(true);
+  entry.clear_down_reason();
+}
+
+void apply_eviction(pb::ServerEntry& entry, const Eviction& eviction) {
+  entry.set_is_up(false);
+  entry.set_down_reason(eviction.reason);
+  entry.set_is_evicted_voluntarily(eviction.is_voluntary ||
+                                   (entry.is_evicted_voluntarily() && entry.eviction_count() > 0));
+  entry.set_eviction_count(entry.eviction_count() + 1);
+}
+
+}  // namespace
+
+Result<> check_join(const pb::ClusterMap& map, const JoinRequest& request) {
+  const pb::ServerEntry& entry = map.servers(request.server);
+  if (entry.mode() == pb::ServerEntry::REMOVED) {
+    return make_error(ErrorCode::kConflict, "server '{}' was removed", entry.name());
+  }
+  const auto needs_store = [&](const pb::Group& group) {
+    return is_irreplaceable(group, request.server);
+  };
+  if (is_store_stale(entry, request) && std::ranges::any_of(map.groups(), needs_store)) {
+    return make_error(ErrorCode::kConflict,
+                      "the store is empty or older than the one that holds the last full copy "
+                      "of a group; restore that store, start the group's previous member, or "
+                      "abandon this server");
+  }
+  return {};
+}
+
+pb::ClusterMap change_membership(const pb::ClusterMap& map, const MembershipChange& change) {
+  pb::ClusterMap next = advance_epoch(map);
+  for (const MemberPromotion& promotion : change.promotions) {
+    find_mutable_member(*next.mutable_groups(promotion.group), promotion.server)
+        ->set_state(pb::Member::COMPLETE);
+    raise_store_position(*next.mutable_servers(promotion.server), promotion.position);
+  }
+  for (const ServerId server : change.stable_servers) {
+    next.mutable_servers(server)->set_eviction_count(0);
+  }
+  for (const auto& [server, peer] : change.reconnections) {
+    auto& peers = *next.mutable_servers(server)->mutable_unreachable_servers();
+    peers.erase(std::ranges::remove(peers, peer).begin(), peers.end());
+  }
+  for (const Departure& departure : change.departures) {
+    next.mutable_servers(departure.server)->set_down_reason(departure.reason);
+  }
+  for (const JoinRequest& request : change.joins) {
+    if (check_join(next, request)) {
+      apply_join(next, request);
+    }
+  }
+  for (const Eviction& eviction : change.evictions) {
+    apply_eviction(*next.mutable_servers(eviction.server), eviction);
+  }
+  reconcile_groups(map, next);
+  mark_unused_epochs(next);
+  return next;
+}
+
+pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction> evictions) {
+  return change_membership(map, {.evictions = {evictions.begin(), evictions.end()}});
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,77 @@
+// The changes that running servers cause, applied as one batch: a map in between would start group
+// epochs that a later merge must cover.
+#pragma once
+
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "placement/cluster_map.h"
+#include "placement/store_position.h"
+
+namespace flowdisk {
+
+struct JoinRequest {
+  ServerId server = 0;
+  uint64_t store_id = 0;
+  uint64_t incarnation = 0;
+  /// The store's durable position when the process opened it.
+  StorePosition recovered_position;
+  /// A position that the server's previous process made durable, according to its peers or etcd.
+  StorePosition witnessed_position;
+  uint64_t boot_id = 0;
+  uint64_t capacity_bytes = 0;
+  /// See `pb::ServerEntry`. A server that is still up in the map keeps its list.
+  std::vector<ServerId> unreachable_servers;
+};
+
+struct Eviction {
+  ServerId server = 0;
+  std::string reason;
+  /// See `can_evict_voluntarily`.
+  bool is_voluntary = false;
+};
+
+/// A member that has finished its synchronization in the group's present state.
+struct MemberPromotion {
+  ServerId server = 0;
+  GroupId group = 0;
+  /// An image from before the synchronization must never pass for one from after it.
+  StorePosition position;
+};
+
+/// See `is_departing`.
+struct Departure {
+  ServerId server = 0;
+  /// Empty ends the departure.
+  std::string reason;
+};
+
+struct MembershipChange {
+  std::vector<MemberPromotion> promotions;
+  /// The map, not the server, decides which of its copies still count.
+  std::vector<JoinRequest> joins;
+  /// Each is replaced in the groups that have another full copy.
+  std::vector<Eviction> evictions;
+  std::vector<Departure> departures;
+  /// The second server leaves `pb::ServerEntry::unreachable_servers` of the first.
+  std::vector<std::pair<ServerId, ServerId>> reconnections;
+  /// Their `eviction_count` is reset.
+  std::vector<ServerId> stable_servers;
+
+  bool is_empty() const {
+    return promotions.empty() && joins.empty() && evictions.empty() && departures.empty() &&
+           reconnections.empty() && stable_servers.empty();
+  }
+};
+
+/// Fails if the store was replaced or rolled back while a group has no other copy of some of its
+/// data, so that the right store can still return.
+Result<> check_join(const pb::ClusterMap& map, const JoinRequest& request);
+
+/// Returns the next map. Skips a join that fails `check_join` after the earlier ones.
+pb::ClusterMap change_membership(const pb::ClusterMap& map, const MembershipChange& change);
+pb::ClusterMap evict_servers(const pb::ClusterMap& map, std::span<const Eviction> evictions);
+
+}  // namespace flowdisk

@@ -1,0 +1,224 @@
+#include "server/membership/join_policy.h"
+
+#include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "placement/merge.h"
+#include "placement/voluntary_eviction.h"
+#include "server/membership/admission.h"
+#include "server/storage_server.h"
+
+namespace flowdisk {
+namespace {
+
+/// Doubles with each eviction.
+constexpr Duration kRejoinDelay = 2s;
+/// How long a returning server waits for the hosts of its peers, whose writes would stall until
+/// they have connected. A host repeats a hanging connection attempt after about 4 s.
+constexpr Duration kHostTimeout = 8s;
+constexpr uint32_t kMaxRejoinDoublings = 6;
+/// Multiplies the delay of a slow server whose probes show no recovery. Its return is a trial.
+constexpr int kTrialDelayFactor = 16;
+/// An evicted server forgets its dropped requests if a group still needs it after this long.
+constexpr Duration kMergeStartTimeout = 3s;
+/// A server that has been up for this long has its evictions forgotten.
+constexpr Duration kEvictionMemory = 120s;
+/// How long a restarted server waits for the peers that could reveal a rollback of its store.
+constexpr Duration kWitnessTimeout = 200ms;
+constexpr Duration kRefusalLogInterval = 2s;
+
+Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
+  return kRejoinDelay *
+         (1 << (std::clamp(entry.eviction_count(), 1U, kMaxRejoinDoublings + 1) - 1));
+}
+
+Duration compute_trial_delay(const pb::ServerEntry& entry) {
+  return kTrialDelayFactor * compute_rejoin_delay(entry);
+}
+
+/// A process that the map does not lead to would only depose the one that has replaced it.
+Result<> check_addresses(const pb::ServerEntry& entry, const std::vector<std::string>& addresses) {
+  if (addresses.empty() ||
+      std::ranges::find_first_of(addresses, entry.addresses()) != addresses.end()) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kConflict,
+      "this process has the addresses {1}, but the pool knows server '{0}' at {2}; "
+      "stop this process, or run 'flowdisk server update {0}' if the server has moved",
+      entry.name(), fmt::join(addresses, ", "), fmt::join(entry.addresses(), ", "));
+}
+
+}  // namespace
+
+void JoinPolicy::update_state() {
+  const bool is_up = context_.maps.is_up();
+  if (std::exchange(was_up_, is_up) != is_up) {
+    stable_since_ = state_change_time_ = context_.loop.now();
+    const pb::ServerEntry& entry = context_.maps.get_own_entry();
+    spdlog::info("this server is {} in map epoch {}",
+                 is_up ? "up"
+                 : entry.is_up()
+                     ? "starting"
+                     : fmt::format("down ({}), with a rejoin delay of {:.0f} s,",
+                                   entry.down_reason(), to_seconds(compute_rejoin_delay(entry))),
+                 context_.maps.get_map().epoch());
+  }
+  if (const bool is_waiting = is_duplicate();
+      std::exchange(was_duplicate_, is_waiting) != is_waiting && is_waiting) {
+    spdlog::warn("waiting to join: another process still answers as server '{}'; stop one of them",
+                 context_.config.name);
+  }
+  if (!is_up && !monitor_.get_device_problem().empty()) {
+    if (has_full_substitute() ||
+        (context_.loop.now() - state_change_time_ >= kMergeStartTimeout &&
+         is_needed_by_a_group(context_.maps.get_map(), context_.maps.get_own_id()))) {
+      monitor_.forget_dropped_requests();
+    }
+    stable_since_ = context_.loop.now();
+    probation_.restart();
+  }
+  if (is_out_voluntarily(context_.maps.get_own_entry()) && needs_probation() &&
+      speed_.get_slow_time() < context_.loop.now() - 2 * kPeerHeartbeatInterval) {
+    probation_time_ = context_.loop.now();
+    probation_.restart();
+  }
+}
+
+void JoinPolicy::add_offer(pb::MembershipReport& report) {
+  const std::optional<pb::JoinOffer::Readiness> readiness = choose_readiness(report);
+  if (!readiness) {
+    return;
+  }
+  const pb::ServerEntry& entry = context_.maps.get_own_entry();
+  pb::JoinOffer& offer = *report.mutable_join();
+  offer.set_readiness(*readiness);
+  offer.set_previous_incarnation(entry.incarnation());
+  offer.set_store_id(context_.store.get_store_id());
+  encode_position(context_.positions.get_recovered_position(), offer.mutable_recovered_position());
+  encode_position(monitor_.get_witnessed_position(), offer.mutable_witnessed_position());
+  offer.set_boot_id(context_.config.boot_id);
+  offer.set_capacity_bytes(context_.store.get_space_usage().capacity_bytes);
+  Result<> checked = check_addresses(entry, context_.config.addresses);
+  if (checked) {
+    checked = check_join(context_.maps.get_map(), decode_join_request(report));
+  }
+  if (!checked) {
+    report.clear_join();
+    if (refusal_log_time_ <= context_.loop.now() - kRefusalLogInterval) {
+      refusal_log_time_ = context_.loop.now();
+      spdlog::error("cannot join the pool: {}", checked.error().message);
+    }
+  }
+}
+
+bool JoinPolicy::has_outlasted_evictions() const {
+  return context_.maps.get_own_entry().eviction_count() > 0 &&
+         context_.loop.now() - stable_since_ > kEvictionMemory;
+}
+
+// Without load, a slow link or CPU looks healthy, so the end of a departure is a trial.
+bool JoinPolicy::has_outlasted_departure() const {
+  const pb::ServerEntry& entry = context_.maps.get_own_entry();
+  return is_departing(entry) &&
+         speed_.get_slow_time() < context_.loop.now() - compute_trial_delay(entry);
+}
+
+std::optional<pb::JoinOffer::Readiness> JoinPolicy::choose_readiness(
+    const pb::MembershipReport& report) const {
+  const Time now = context_.loop.now();
+  const pb::ServerEntry& entry = context_.maps.get_own_entry();
+  if (context_.maps.is_up() || !context_.access.is_loaded() || !context_.positions.is_loaded() ||
+      is_duplicate()) {
+    return std::nullopt;
+  }
+  const std::vector<ServerId> neighbors = monitor_.list_up_neighbors();
+  if (entry.is_up()) {
+    const bool has_all_witnesses =
+        std::ranges::all_of(neighbors, std::bind_front(&PeerMonitor::is_responsive, &monitor_));
+    return has_all_witnesses || entry.store_id() == 0 || now - start_time_ >= kWitnessTimeout
+               ? std::optional(pb::JoinOffer::DUE)
+               : std::nullopt;
+  }
+  if (is_needed_by_a_group(context_.maps.get_map(), context_.maps.get_own_id())) {
+    return choose_needed_readiness(report);
+  }
+  if (monitor_.get_device_problem().empty() && now - state_change_time_ >= kRejoinDelay &&
+      has_full_substitute()) {
+    // Overwrites wait for a partial copy that has no room.
+    return pb::JoinOffer::DUE;
+  }
+  if (probation_.is_running() || (is_out_voluntarily(entry) && !has_regained_speed())) {
+    return std::nullopt;
+  }
+  const bool has_hosts =
+      now - stable_since_ >= kHostTimeout || std::ranges::all_of(neighbors, [&](ServerId peer) {
+        return monitor_.get_own_report().host_count() >= monitor_.get_peer(peer).reply.host_count();
+      });
+  if (has_waited() && has_hosts) {
+    return pb::JoinOffer::DUE;
+  }
+  return has_healthy_device() ? std::optional(pb::JoinOffer::STANDBY) : std::nullopt;
+}
+
+std::optional<pb::JoinOffer::Readiness> JoinPolicy::choose_needed_readiness(
+    const pb::MembershipReport& report) const {
+  if (has_waited()) {
+    return pb::JoinOffer::OVERDUE;
+  }
+  // A slow or faulty server is better than none, but its return would undo a merge.
+  if (monitor_.get_device_problem().empty() ? !has_healthy_device()
+                                            : monitor_.is_device_stuck() || !is_indispensable()) {
+    return std::nullopt;
+  }
+  return std::ranges::all_of(report.broken_links(), &pb::BrokenLink::is_reached_by_hosts)
+             ? pb::JoinOffer::NEEDED
+             : pb::JoinOffer::DUE;
+}
+
+bool JoinPolicy::has_waited() const {
+  return context_.loop.now() - stable_since_ >= compute_rejoin_delay(context_.maps.get_own_entry());
+}
+
+bool JoinPolicy::has_healthy_device() const {
+  return monitor_.get_device_problem().empty() &&
+         context_.device.get_statistics().oldest_job_age < kHealthyJobAge;
+}
+
+bool JoinPolicy::is_duplicate() const {
+  return !context_.maps.has_joined() &&
+         std::ranges::any_of(monitor_.list_up_neighbors(), [&](ServerId peer) {
+           return monitor_.is_responsive(peer) &&
+                  monitor_.get_peer(peer).reply.is_sender_duplicate();
+         });
+}
+
+bool JoinPolicy::has_regained_speed() const {
+  return !needs_probation() &&
+         (speed_.has_proved_recovery() || context_.loop.now() - stable_since_ >=
+                                              compute_trial_delay(context_.maps.get_own_entry()));
+}
+
+bool JoinPolicy::has_full_substitute() const {
+  const std::vector<ServerSpace> spaces = monitor_.list_spaces();
+  return std::ranges::any_of(context_.maps.get_map().groups(), [&](const pb::Group& group) {
+    return is_home_server(group, context_.maps.get_own_id()) &&
+           std::ranges::any_of(group.members(), [&](const pb::Member& member) {
+             const ServerSpace& space = spaces[member.server()];
+             return !is_full_copy(member) && space.capacity_bytes > 0 &&
+                    std::max(space.needed_bytes, space.used_bytes) >= space.capacity_bytes;
+           });
+  });
+}
+
+bool JoinPolicy::is_indispensable() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  return std::ranges::any_of(map.groups(), [&](const pb::Group& group) {
+    return is_needed_by_group(map, group, context_.maps.get_own_id()) &&
+           (has_live_data(map, group) ? group.members_size() < 2 : !can_start_merge(map, group));
+  });
+}
+
+}  // namespace flowdisk

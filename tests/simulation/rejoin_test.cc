@@ -1,0 +1,95 @@
+// A fault while another server is out: the planner admits or keeps out whichever serves more
+// groups.
+#include <gmock/gmock.h>
+
+#include "sim/cluster/cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+/// The parameter is the seed.
+class FaultAfterEviction : public testing::TestWithParam<uint64_t> {
+ protected:
+  void start_cluster(ClusterOptions options, double write_share = 0.5) {
+    options.seed = GetParam();
+    options.layout.group_count = 12;
+    cluster.emplace(options);
+    SimDisk& disk = cluster->add_disk({.size_bytes = 2 * kMiB});
+    ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+    disk.start_workload({.rate = 50, .write_share = write_share});
+    cluster->run_for(2s + GetParam() * 70ms);
+    // No rebuild ends, as with much more data.
+    for (ServerNode* server : cluster->get_servers()) {
+      server->frame_filter = [](const Identity&, const Frame& frame) {
+        return is_synchronization_scan(frame) ? kDropFrame : kDeliverFrame;
+      };
+    }
+  }
+
+  void wait_until_up(ServerId server, bool is_up) {
+    ASSERT_TRUE(
+        cluster->wait_until([&] { return cluster->get_map().servers(server).is_up() == is_up; }));
+  }
+
+  void expect_service() {
+    cluster->run_for(25s);
+    EXPECT_LT(cluster->get_longest_stall(), 10);
+    EXPECT_THAT(cluster->list_safety_violations(), testing::IsEmpty());
+  }
+
+  std::optional<SimCluster> cluster;
+};
+
+TEST_P(FaultAfterEviction, AServerThatIsCutOffFromItsPeersGivesUpItsLastCopies) {
+  start_cluster({.server_count = 3});
+  const ServerId paused = GetParam() % 3;
+  const std::string separated =
+      cluster->get_server((paused + 1 + GetParam() / 3 % 2) % 3).get_name();
+  cluster->get_server(paused).set_paused(true);
+  wait_until_up(paused, false);
+  for (const ServerNode* server : cluster->get_servers()) {
+    cluster->get_network().block_both_ways({separated, server->get_name()});
+  }
+  cluster->run_for(6s);
+  cluster->get_server(paused).set_paused(false);
+  expect_service();
+}
+
+TEST_P(FaultAfterEviction, AServerThatDropsLargePacketsEndsTheRejoinDelayOfAnother) {
+  start_cluster({.server_count = 3});
+  const ServerId paused = GetParam() % 3;
+  for (int count = 0; count < 5; ++count) {
+    wait_until_up(paused, true);
+    cluster->get_server(paused).set_paused(true);
+    wait_until_up(paused, false);
+    cluster->get_server(paused).set_paused(false);
+  }
+  cluster->get_network().block_both_ways(
+      {.source = cluster->get_server((paused + 1 + GetParam() / 3 % 2) % 3).get_name(),
+       .min_packet_bytes = 1501});
+  expect_service();
+}
+
+TEST_P(FaultAfterEviction, ThreeMachinesThatCrashInTurnLeaveEveryGroupOnTwoOfThem) {
+  start_cluster({.server_count = 6, .servers_per_machine = 2}, /*write_share=*/0);
+  const auto get_machine = [&](size_t step) {
+    return std::span(cluster->get_servers()).subspan(2 * ((GetParam() + step) % 3), 2);
+  };
+  for (const size_t step : {0, 1, 2}) {
+    for (ServerNode* server : get_machine(step)) {
+      server->crash();
+    }
+    if (step < 2) {
+      cluster->run_for(3s);
+      std::ranges::for_each(get_machine(step), &ServerNode::start);
+      // Within the rejoin delay.
+      cluster->run_for(1500ms);
+    }
+  }
+  expect_service();
+}
+
+INSTANTIATE_TEST_SUITE_P(, FaultAfterEviction, testing::Range<uint64_t>(0, 6));
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -1,0 +1,256 @@
+#include <gmock/gmock.h>
+
+#include "placement/machines.h"
+#include "unit/failure_detection/planner_pool.h"
+
+namespace flowdisk {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class EvictionChoice : public testing::Test, protected PlannerPool {
+ protected:
+  EvictionChoice() : PlannerPool({0, 1, 2, 3, 4}) {}
+
+  void move_to_machine(ServerId server, int machine) {
+    map.mutable_servers(server)->set_addresses(
+        0, fmt::format("machine-{}:{}", machine, 7400 + server));
+  }
+  void break_links(const std::vector<ServerId>& reporters, const std::vector<ServerId>& neighbors) {
+    for (const ServerId reporter : reporters) {
+      for (const ServerId neighbor : neighbors) {
+        break_link(reporter, neighbor);
+      }
+    }
+  }
+  pb::DeviceFault& set_device_fault(ServerId server, bool is_stuck) {
+    pb::DeviceFault& fault = *get_report(server).mutable_device_fault();
+    fault.set_problem("timeout");
+    fault.set_is_stuck(is_stuck);
+    return fault;
+  }
+  /// The first copy of every group goes to server 1.
+  void assign_second_copies(const std::vector<ServerId>& servers) {
+    for (size_t index = 0; pb::Group & group : *map.mutable_groups()) {
+      group.mutable_members(0)->set_server(1);
+      group.mutable_members(1)->set_server(servers[index++ % servers.size()]);
+    }
+  }
+  std::vector<ServerId> list_evicted_servers(
+      bool is_settled = false, const std::vector<ServerId>& remote_servers = {}) const {
+    return list_servers(plan_change(is_settled, remote_servers).evictions);
+  }
+};
+
+TEST_F(EvictionChoice, ASilentServerNeedsAMajorityOfTheResponsiveOnes) {
+  break_links({0, 2}, {1});
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+  break_link(3, 1);
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(1));
+}
+
+TEST_F(EvictionChoice, AnUnsharedSuspicionSufficesOnceTheReportsHaveSettled) {
+  break_link(0, 1);
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+  EXPECT_THAT(list_evicted_servers(true), ElementsAre(1));
+}
+
+TEST_F(EvictionChoice, VotesFromAnotherTreeDoNotEvictAtOnce) {
+  break_links({0, 2, 3}, {1});
+  EXPECT_THAT(list_evicted_servers(false, {2, 3}), IsEmpty());
+}
+
+TEST_F(EvictionChoice, AReportAboutAnEarlierMembershipIsIgnored) {
+  break_links({0, 2, 3}, {1});
+  map.mutable_servers(1)->set_eviction_count(1);
+  EXPECT_THAT(list_evicted_servers(true), IsEmpty());
+}
+
+TEST_F(EvictionChoice, AServerThatReachesNoOtherEvictsItselfIfItIsStillReached) {
+  break_links({0}, {1, 2, 3, 4});
+  EXPECT_THAT(list_evicted_servers(true), ElementsAre(1, 2, 3, 4));
+  for (pb::BrokenLink& link : *get_report(0).mutable_broken_links()) {
+    link.set_sends_heartbeats(true);
+  }
+  EXPECT_THAT(list_evicted_servers(true), ElementsAre(0));
+}
+
+TEST_F(EvictionChoice, ADeviceProblemCountsUnlessAllDevicesAreLateOrMostHaveOne) {
+  set_device_fault(1, true);
+  set_device_fault(2, true);
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(1, 2));
+  for (const ServerId server : {0, 3, 4}) {
+    get_report(server).set_is_device_late(true);
+  }
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+  get_report(0).set_is_device_late(false);
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(1, 2));
+  set_device_fault(3, true);
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+}
+
+TEST_F(EvictionChoice, TheServersOfAMachineShareOneVote) {
+  move_to_machine(1, 0);
+  move_to_machine(2, 0);
+  break_links({0, 1, 2}, {3, 4});
+  for (const ServerId server : {0, 1, 2}) {
+    set_host_counts(server, 4, 4);
+  }
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+  reports.clear();
+  break_links({3, 4}, {0, 1, 2});
+  for (const ServerId server : {3, 4}) {
+    set_host_counts(server, 4, 4);
+  }
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(EvictionChoice, TheStuckDevicesOfOneLargeMachineAreAMinority) {
+  for (const ServerId server : {1, 2, 3}) {
+    move_to_machine(server, 1);
+    set_device_fault(server, true);
+  }
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(1, 2, 3));
+}
+
+TEST_F(EvictionChoice, OnlyAStuckServerIsEvictedWithALastCopy) {
+  apply_change({.evictions = {{4}}});
+  set_device_fault(1, false);
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+  set_device_fault(1, true);
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(1));
+}
+
+TEST_F(EvictionChoice, AServerOnStandbyReplacesAFaultyLastCopy) {
+  apply_change({.evictions = {{4}}});
+  set_device_fault(1, false);
+  offer_join(4, pb::JoinOffer::STANDBY);
+  const MembershipChange change = plan_change(false);
+  EXPECT_THAT(list_servers(change.evictions), ElementsAre(1));
+  EXPECT_THAT(list_servers(change.joins), ElementsAre(4));
+}
+
+TEST_F(EvictionChoice, AMinorityWithACopyOfEveryGroupIsEvictedAtOnceOnlyWithMostHosts) {
+  break_links({0, 1, 2}, {3, 4});
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(3, 4));
+  assign_second_copies({3, 4});
+  for (const uint32_t reached_count : {0, 2, 3}) {
+    for (const ServerId server : {0, 1, 2}) {
+      set_host_counts(server, 4, reached_count);
+    }
+    EXPECT_EQ(list_evicted_servers().size(), reached_count == 3 ? 2 : 0);
+    EXPECT_EQ(list_evicted_servers(true).size(), reached_count > 0 ? 2 : 0);
+  }
+}
+
+TEST_F(EvictionChoice, StuckDevicesWithHalfOfTheVotesAreEvictedIfOtherServersHaveEveryGroup) {
+  assign_second_copies({0, 4});
+  for (const ServerId server : {1, 2, 3}) {
+    set_device_fault(server, true);
+  }
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+  for (const ServerId server : {1, 2, 3}) {
+    set_device_fault(server, true).set_is_lasting(true);
+  }
+  EXPECT_THAT(list_evicted_servers(), ElementsAre(1, 2, 3));
+  set_device_fault(0, false);
+  EXPECT_THAT(list_evicted_servers(), IsEmpty());
+}
+
+TEST(MembershipPlanner, BothSidesOfAPartitionKeepTheOneWithMoreHosts) {
+  for (const ServerId first_winner : {0, 2}) {
+    PlannerPool pool({0, 0, 1, 1});
+    for (ServerId server = 0; server < 4; ++server) {
+      for (const ServerId neighbor : {server ^ 2, server ^ 3}) {
+        pool.break_link(server, neighbor, pb::BrokenLink::DROPS_LARGE_PACKETS);
+      }
+      pool.set_host_counts(server, 3, (server & 2) == first_winner ? 3 : 2);
+    }
+    for (const std::vector<ServerId>& remote_servers : {std::vector<ServerId>{0, 1}, {2, 3}}) {
+      EXPECT_THAT(list_servers(pool.plan_change(true, remote_servers).evictions),
+                  ElementsAre(2 - first_winner, 3 - first_winner));
+    }
+  }
+}
+
+TEST(MembershipPlanner, AMachineOnStandbyJoinsBeforeAGroupHasBothMembersOnOneMachine) {
+  PlannerPool pool({0, 0, 1, 1, 2, 2});
+  pool.apply_change({.evictions = {{0}, {1}}});
+  for (const ServerId server : {0, 1}) {
+    pool.offer_join(server, pb::JoinOffer::STANDBY);
+  }
+  EXPECT_TRUE(pool.plan_change(true).is_empty());
+  for (const ServerId reporter : {4, 5}) {
+    pool.break_link(reporter, 2);
+    pool.break_link(reporter, 3);
+    pool.set_host_counts(reporter, 1, 1);
+  }
+  pool.apply_change(pool.plan_change(false));
+  EXPECT_FALSE(pool.map.servers(2).is_up());
+  EXPECT_EQ(count_groups_on_one_machine(pool.map), 0);
+}
+
+TEST(MembershipPlanner, RestartsShareOneMapAndALateOfferIsIgnored) {
+  PlannerPool pool({0, 1, 2});
+  for (const ServerId server : {0, 1, 2}) {
+    pool.offer_join(server, pb::JoinOffer::DUE);
+    pool.get_report(server).set_incarnation(2);
+  }
+  const MembershipChange change = pool.plan_change(false);
+  EXPECT_THAT(list_servers(change.joins), ElementsAre(0, 1, 2));
+  pool.map = change_membership(pool.map, change);
+  EXPECT_TRUE(pool.plan_change(false).is_empty());
+  // An earlier process would depose the one that has joined.
+  pool.get_report(0).set_incarnation(3);
+  EXPECT_TRUE(pool.plan_change(false).is_empty());
+}
+
+TEST(MembershipPlanner, OfTwoStaleStoresOfAGroupOnlyOneJoins) {
+  PlannerPool pool({0, 1});
+  for (const ServerId server : {0, 1}) {
+    pool.offer_join(server, pb::JoinOffer::DUE).set_store_id(2);
+    pool.get_report(server).set_incarnation(2);
+  }
+  pool.map = change_membership(pool.map, pool.plan_change(false));
+  EXPECT_EQ(pool.map.servers(0).store_id(), 2);
+  EXPECT_EQ(pool.map.servers(1).store_id(), 1);
+  EXPECT_TRUE(pool.plan_change(false).is_empty());
+}
+
+TEST(MembershipPlanner, PromotesOneMemberOfAGroupAndOnlyInItsRevision) {
+  PlannerPool pool({0, 1}, 1);
+  pool.apply_change({.joins = {{0, 1, 2}, {1, 1, 2}}});
+  for (const ServerId server : {0, 1}) {
+    pb::PromotionRequest& request = *pool.get_report(server).add_promotions();
+    request.set_revision(pool.map.groups(0).revision());
+    pool.get_report(server).mutable_position()->set_sequence(7);
+  }
+  pool.map = change_membership(pool.map, pool.plan_change(false));
+  EXPECT_EQ(count_live_copies(pool.map, pool.map.groups(0)), 1);
+  EXPECT_EQ(pool.map.servers(0).durable_position(), 7);
+  EXPECT_TRUE(pool.plan_change(false).is_empty());
+}
+
+TEST(MembershipPlanner, ACandidateThatReachesNobodyEvictsNobody) {
+  PlannerPool pool({0, 1, 2});
+  pool.apply_change({.evictions = {{0}}});
+  pool.offer_join(0, pb::JoinOffer::DUE);
+  pool.break_link(0, 1);
+  pool.break_link(0, 2);
+  EXPECT_TRUE(pool.plan_change(true).is_empty());
+  pool.offer_join(0, pb::JoinOffer::OVERDUE);
+  EXPECT_THAT(pool.plan_change(true).evictions, IsEmpty());
+}
+
+TEST(MembershipPlanner, IgnoresIndexesOutsideTheMap) {
+  PlannerPool pool({0, 1, 2});
+  pool.break_link(0, 1).set_server(1000);
+  pool.get_report(0).add_promotions()->set_group(1000);
+  pool.get_report(0).add_reconnected_servers(1000);
+  pool.get_report(1).set_server(1000);
+  EXPECT_TRUE(pool.plan_change(true).is_empty());
+}
+
+}  // namespace
+}  // namespace flowdisk

@@ -18,7 +18,8 @@ Found by an independent test (model-labelled).
 - **Not counted:** errors that no peer sees. Those are the requests of closed connections, requests that a pause has returned to their ring, and vhost-user writes that wait for space.
 - **Tests:** `tests/simulation/failure_report_test.cc`, and `test_operator_sees_which_process_took_the_write_access`.
 - **Cost:** Nothing on the path of a successful request. A host with a failing disk sends one more report a second.
-- **Limits:** The count restarts with the agent, and the status returns only with the next error. A standby host's errors are not shown.
+- **Limits:** The count restarts with the agent, and the status returns only with the next error.
+- **Follow-up, ADMIN-62:** The first version accepted only the owner's report. A refused write asks for no ownership, so a migration's source whose writes all failed was `idle`. An independent test (model-labelled) found that; both hosts now count.
 
 The advice for an unmet reservation with the cause `queue_depth` told the operator of a vhost-user disk to use vhost-user. The event, the problem and the diagnosis now depend on the disk's client,
 which the same report carries (`ShallowQueueOfAVhostUserGuestNamesAnotherRemedy`).

@@ -12,6 +12,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Rate control that cannot collapse](bounded-rate-control.md)
 - [Work for many disks at once](bulk-work.md)
 - [Edits of the cluster file](cluster-file-edits.md)
+- [A host's cost does not depend on the number of servers (GROW-1)](connection-cost.md)
 - [What the fixes of 0.2.1 cost together](cost-of-the-fixes.md)
 - [Speed of the data path](data-path-speed.md)
 - [Configuration, packaging and the local cluster](deployment.md)
@@ -23,12 +24,15 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The identity of an export](export-identity.md)
 - [Where the time of a failover went](failover-stalls.md)
 - [Upgrades that can be undone, and certificates that renew in place](finalizing-upgrades.md)
+- [Format 1 on the code of format 2](first-format-on-shared-code.md)
 - [Why 107,100 seeds missed the loss through shedding](forgotten-substitutes.md)
 - [The bounded rate control with 400 hosts](four-hundred-hosts.md)
+- [The default group count follows the servers](group-count.md)
 - [The index on the device](index-on-the-device.md)
 - [Pins: a server on an index that is not in memory](index-pins.md)
 - [I/O threads around one logic thread](io-threads.md)
 - [Revoking keys](key-revocation.md)
+- [192 servers](large-pools.md)
 - [Latency histograms and the diagnosis of a disk](latency-histograms.md)
 - [A path that a stored domain can keep](libvirt-hook.md)
 - [The limiter](limiter.md)
@@ -39,6 +43,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The manager's control loop](manager-control-loop.md)
 - [Leader election, failover and restore](manager-failover.md)
 - [Media errors](media-errors.md)
+- [One server plans membership from everybody's reports](membership-from-reports.md)
 - [A node that misses a finalization](missed-finalization.md)
 - [Only 0.2.1 runs beside this release](mixed-releases.md)
 - [NBD reconnects](nbd-reconnect.md)
@@ -90,6 +95,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Review of the checks that changed after d64d0fd](review-of-changed-checks.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
 - [Review of the fixes for data loss and outages](review-of-safety-fixes.md)
+- [Review of the fixes of lost data and wrong answers in 0.3.0](review-of-the-fixes-of-0.3.0.md)
 - [Review of the recorder's check of freed space](review-of-the-freed-space-check.md)
 - [Review of the code against its specifications](review.md)
 - [Runs on separate machines](scale-runs.md)
@@ -144,6 +150,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [REPAIR-17: The documented repair of a log's end lacked a step](REPAIR-17-repair-of-log-end.md)
 - [REPAIR-18: Recovery discarded a complete commit, and returned to overwritten blocks](REPAIR-18-complete-commit-discarded.md)
 - [REPAIR-19: the retry of a torn write was acknowledged with one copy](REPAIR-19-retry-of-a-torn-write.md)
+- [REPAIR-20: a remembered read error failed the reads of an intact last copy](REPAIR-20-remembered-error.md)
 - [Seed 118932: the check for two copies missed a lost marker](REPAIR-holder-check.md)
 
 ### FAIL: failure detection and failover
@@ -168,7 +175,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [FAIL-20: servers on an overloaded core keep evicting each other (open)](FAIL-20-overloaded-servers.md)
 - [FAIL-21: a late server delayed a limited disk's wait](FAIL-21-late-server.md)
 - [FAIL-22 and FAIL-23: without most hosts, a rack's MTU fault evicted the wrong servers or none](FAIL-22-failed-hosts-and-large-echoes.md)
-- [FAIL-26: a rack that reaches most hosts evicts one that reaches all (open)](FAIL-26-rack-with-most-hosts.md)
+- [FAIL-26: a rack that reaches most hosts evicts one that reaches all](FAIL-26-rack-with-most-hosts.md)
 - [FAIL-28: a merge waits for its arbiter, which waits for the merge](FAIL-28-arbiter-waits-for-its-merge.md)
 
 ### ROUTE: routes between hosts and servers
@@ -180,6 +187,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [ROUTE-5: dead relay network](ROUTE-5-dead-relay-network.md)
 - [ROUTE-6: silent name server](ROUTE-6-silent-name-server.md)
 - [ROUTE-7: removed servers](ROUTE-7-removed-servers.md)
+- [ROUTE-8: a name's first address hid the others](ROUTE-8-several-addresses.md)
 
 ### MOVE: attachment, fencing and live migration
 
@@ -206,7 +214,9 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [MOVE-21: a new leader left a draining source its idle share](MOVE-21-drain-under-a-new-leader.md)
 - [MOVE-22: after a late release, the next change of owner waited 6 s](MOVE-22-late-release-is-not-passed-on.md)
 - [MOVE-23: two changes of owner without a release stall a limited disk (open)](MOVE-23-unwritable-state-chains-waits.md)
+- [MOVE-24: a write succeeded after a forced detachment had returned](MOVE-24-write-after-forced-detachment.md)
 - [MOVE-25: An outdated renewal failed a migrating disk's writes](MOVE-25-outdated-renewal.md)
+- [MOVE-26: a restarted source repeated a write over the destination's](MOVE-26-repeated-write-after-migration.md)
 
 ### AGENT: the host agent's state
 
@@ -247,7 +257,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [VM-27: the image of a fenced VM is restored on another host](VM-27-fenced-image-on-another-host.md)
 - [VM-28: the hook accepts a reconnect timeout of 0](VM-28-zero-reconnect-timeout.md)
 - [VM-29: `wait_seconds` omitted the wait for overlapping writes](VM-29-wait-of-overlapping-writes.md)
-- [VM-30: a second connection sees a resent NBD write twice (open; no agent can fix it)](VM-30-resend-equals-new-write.md)
+- [VM-30: a second connection saw a resent NBD write twice](VM-30-resend-equals-new-write.md)
 - [VM-33: a migrating guest had no I/O after a restart of the source's agent](VM-33-connection-transfer.md)
 - [VM-34: A migration just after an agent's restart corrupted guest memory](VM-34-lost-dirty-log.md)
 - [VM-35: the hook refuses the restore of a domain that was never fenced](VM-35-unfenced-saved-domain.md)
@@ -346,6 +356,10 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [SPACE-36: The purger asked only the last full server](SPACE-36-purger-asks-one-server.md)
 - [SPACE-37: Overwrites during a checkpoint deadlocked a store](SPACE-37-pinned-garbage.md)
 
+### GROW: growth
+
+- [GROW-3: a server's start read every revocation again](GROW-3-start-after-purges.md)
+
 ### RESTORE: metadata restore
 
 - [RESTORE-1: A restore used an older map](RESTORE-1-older-saved-map.md)
@@ -435,4 +449,6 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [ADMIN-56: the steps for a failed server's new address wait for that server](ADMIN-56-steps-of-a-failed-server.md)
 - [ADMIN-57: the steps fail for a server that is added again](ADMIN-57-steps-of-a-returning-server.md)
 - [ADMIN-58: the steps wait for two reissued servers with new devices](ADMIN-58-reissued-servers-with-new-devices.md)
+- [ADMIN-59: etcd's lasting refusals were reported as silence](ADMIN-59-etcd-refusals.md)
 - [ADMIN-60: a disk whose writes all failed had status `ok`](ADMIN-60-failed-requests.md)
+- [ADMIN-61: a rate option took a disk out of its aggregated policy](ADMIN-61-rate-leaves-aggregated-policy.md)

@@ -21,6 +21,8 @@ WriteAccessTable::WriteAccessTable(EventLoop& loop, WriteAccessStore& store)
   start_age_ = take_serial_number();
   writer_ = std::move(state.writer);
   writer_description_ = std::move(state.writer_description);
+  foreign_generation_ = state.foreign_generation;
+  are_repetitions_refused_ = state.are_repetitions_refused;
   for (const RankedConnection& connection : state.connections) {
     interrupted_connections_.emplace(connection.rank, connection);
   }
@@ -99,13 +101,28 @@ bool WriteAccessTable::acquire_write_access(ConnectionRank rank) {
   return rank == writer_.rank;
 }
 
+void WriteAccessTable::record_foreign_writer(uint64_t generation) {
+  if (generation > foreign_generation_) {
+    foreign_generation_ = generation;
+    are_repetitions_refused_ = true;
+    save_state();
+  }
+}
+
+void WriteAccessTable::allow_repetitions() {
+  are_repetitions_refused_ = false;
+  save_state();
+}
+
 void WriteAccessTable::save_state() {
   std::erase_if(interrupted_connections_, [this](const auto& entry) {
     return !store_.is_process_running(entry.second.process);
   });
   WriteAccessState state{.revision = take_serial_number(),
                          .writer = writer_,
-                         .writer_description = writer_description_};
+                         .writer_description = writer_description_,
+                         .foreign_generation = foreign_generation_,
+                         .are_repetitions_refused = are_repetitions_refused_};
   for (const auto* connections : {&open_connections_, &interrupted_connections_}) {
     for (const auto& [rank, connection] : *connections) {
       if (is_identified(connection)) {

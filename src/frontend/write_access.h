@@ -53,6 +53,9 @@ struct WriteAccessState {
   std::vector<RankedConnection> connections;
   /// Of the writer's process, which may have exited since.
   std::string writer_description;
+  /// See `WriteAccessTable::record_foreign_writer` for these two.
+  uint64_t foreign_generation = 0;
+  bool are_repetitions_refused = false;
 };
 
 class WriteAccessStore {
@@ -88,6 +91,13 @@ class WriteAccessTable {
   const RankedConnection& get_writer() const { return writer_; }
   const std::string& get_writer_description() const { return writer_description_; }
 
+  /// The export of `generation`, on another host, may have written. If that is new, a write that
+  /// may have taken effect before must not be repeated, in this process or a later one.
+  void record_foreign_writer(uint64_t generation);
+  bool are_repetitions_refused() const { return are_repetitions_refused_; }
+  /// The writer has answered every such write.
+  void allow_repetitions();
+
  private:
   uint64_t take_serial_number();
   /// Removes an interrupted connection that `origin` may continue, and returns the age to inherit.
@@ -101,6 +111,8 @@ class WriteAccessTable {
   uint64_t start_age_ = 0;
   RankedConnection writer_;
   std::string writer_description_;
+  uint64_t foreign_generation_ = 0;
+  bool are_repetitions_refused_ = false;
   std::map<ConnectionRank, RankedConnection> open_connections_;
   /// Closed without their peer's consent, or still in the socket holder.
   std::map<ConnectionRank, RankedConnection> interrupted_connections_;

@@ -81,6 +81,9 @@ class AttachedDisk {
   Result<> create_sockets();
   /// Recreates the sockets whose files were deleted, and runs again after an interval.
   void restore_sockets();
+  /// Covers the writes that `RequestPipeline::revoke_writes` cannot see, because a front end or the
+  /// socket holder has them.
+  void record_foreign_writer();
   void apply_policy();
   void apply_traffic_class();
   void apply_reservation();

@@ -30,6 +30,8 @@ WriteAccessRecord::WriteAccessRecord(HostContext& context, pb::StoredDisk& store
   if (may_be_resumed &&
       latest.ParseFromString(context.guest_links.load_write_access(socket_path_)) &&
       latest.revision() > stored.write_access().revision()) {
+    latest.set_foreign_generation(
+        std::max(latest.foreign_generation(), stored.write_access().foreign_generation()));
     *stored.mutable_write_access() = std::move(latest);
   }
 }
@@ -38,6 +40,8 @@ frontend::WriteAccessState WriteAccessRecord::load_state() {
   const pb::StoredWriteAccess& stored = stored_.write_access();
   frontend::WriteAccessState state{stored.revision(), decode_connection(stored.writer())};
   state.writer_description = stored.writer_description();
+  state.foreign_generation = stored.foreign_generation();
+  state.are_repetitions_refused = stored.are_repetitions_refused();
   std::ranges::transform(stored.connections(), std::back_inserter(state.connections),
                          decode_connection);
   return state;
@@ -48,6 +52,8 @@ void WriteAccessRecord::save_state(const frontend::WriteAccessState& state) {
   stored.set_revision(state.revision);
   *stored.mutable_writer() = encode_connection(state.writer);
   stored.set_writer_description(state.writer_description);
+  stored.set_foreign_generation(state.foreign_generation);
+  stored.set_are_repetitions_refused(state.are_repetitions_refused);
   stored.clear_connections();
   for (const frontend::RankedConnection& connection : state.connections) {
     *stored.add_connections() = encode_connection(connection);

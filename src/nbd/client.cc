@@ -135,7 +135,7 @@ void Client::restore_request(LoggedRequest request) {
   state_ = State::kPayload;
   received_bytes_ = request.received_bytes;
   if (received_bytes_ == payload_bytes) {
-    submit_request();
+    submit_request(/*is_repetition=*/true);
   }
 }
 
@@ -443,7 +443,7 @@ void Client::end_starvation() {
   }
 }
 
-void Client::submit_request() {
+void Client::submit_request(bool is_repetition) {
   state_ = State::kHeader;
   received_bytes_ = 0;
   const RequestHeader& header = incoming_header_;
@@ -461,7 +461,8 @@ void Client::submit_request() {
                             .flags = header.flags,
                             .tag = incoming_tag_,
                             .range = header.range,
-                            .data = std::exchange(incoming_data_, {})};
+                            .data = std::exchange(incoming_data_, {}),
+                            .is_repetition = is_repetition};
   write_count_ += is_write(request) ? 1 : 0;
   if (header.command == Command::kFlush) {
     deliver_success(request, {});

@@ -110,7 +110,7 @@ class Client final : public frontend::Client, private ConnectionHandler {
   /// Returns false, and arranges a later `resume`, if the request must wait.
   bool check_memory(uint64_t byte_count);
   void end_starvation();
-  void submit_request();
+  void submit_request(bool is_repetition = false);
   void begin_disconnect();
   void release_request(const frontend::Request& request);
   void charge_memory();

@@ -77,6 +77,18 @@ TEST_F(FailureReport, GivesOneEventAMinuteAcrossAnOutageAndAChangeOfTheLeader) {
   EXPECT_THAT(list_events(), SizeIs(2));
 }
 
+TEST_F(FailureReport, IncludesTheSourceOfAMigrationThatStandsBy) {
+  ASSERT_TRUE(disk.write_range(kRange));
+  DiskClient destination(cluster.get_client_environment(), disk.get_history(),
+                         start_migration(cluster, "vm", 1), 1);
+  ASSERT_TRUE(destination.execute_request(RequestType::kWrite, kRange));
+  ASSERT_FALSE(disk.write_range(kRange));
+  cluster.run_for(2s);
+  EXPECT_EQ(get_flow()["host"], "host-1");
+  EXPECT_EQ(get_flow()["reason"], "migrated");
+  EXPECT_THAT(list_events(), SizeIs(1));
+}
+
 TEST_F(FailureReport, InvalidRequestIsShownBrieflyAndIsNoProblemOfThePool) {
   disk.get_client().disable_stamps();
   ASSERT_FALSE(disk.read_range({256 * kTiB, kSectorBytes}));

@@ -60,20 +60,20 @@ FailureTable::FailureTable(EventLoop& loop, const FlowTable& flows, EventLog& ev
 }
 
 void FailureTable::handle_report(const std::string& host, const pb::ClientReport& report) {
-  absl::erase_if(disks_, [&](const auto& entry) { return entry.second.host == host; });
+  hosts_.erase(host);
   for (const pb::FailureReport& failure : report.failures()) {
     const FlowActivity* flow = flows_.find_flow(failure.disk());
-    if (flow == nullptr || flow->disk->host() != host) {
+    if (flow == nullptr || (flow->disk->host() != host && flow->disk->standby_host() != host)) {
       continue;
     }
     const auto age = std::chrono::milliseconds(std::min(failure.age_ms(), kMaxAgeMs));
     const DiskFailures& failures =
-        disks_[failure.disk()] = {.host = host,
-                                  .request_count = failure.failed_count(),
-                                  .latest_time = loop_.now() - age,
-                                  .is_lasting = failure.is_lasting(),
-                                  .cause = failure.cause(),
-                                  .detail = sanitize_detail(failure.detail())};
+        hosts_[host][failure.disk()] = {.host = host,
+                                        .request_count = failure.failed_count(),
+                                        .latest_time = loop_.now() - age,
+                                        .is_lasting = failure.is_lasting(),
+                                        .cause = failure.cause(),
+                                        .detail = sanitize_detail(failure.detail())};
     add_event(*flow->disk, failures);
   }
 }
@@ -93,8 +93,20 @@ void FailureTable::add_event(const pb::DiskRecord& disk, const DiskFailures& fai
 
 const DiskFailures* FailureTable::find_failures(const pb::DiskRecord& disk) const {
   // A scan of all flows reads no disk's record while nothing has failed.
-  const DiskFailures* failures = disks_.empty() ? nullptr : find_value(disks_, disk.id());
-  return failures != nullptr && failures->host == disk.host() ? failures : nullptr;
+  if (hosts_.empty()) {
+    return nullptr;
+  }
+  const DiskFailures* result = nullptr;
+  for (const std::string* host : {&disk.host(), &disk.standby_host()}) {
+    const auto* disks = find_value(hosts_, *host);
+    const DiskFailures* failures = disks != nullptr ? find_value(*disks, disk.id()) : nullptr;
+    if (failures != nullptr &&
+        (result == nullptr || std::tie(failures->is_lasting, failures->latest_time) >
+                                  std::tie(result->is_lasting, result->latest_time))) {
+      result = failures;
+    }
+  }
+  return result;
 }
 
 }  // namespace flowdisk

@@ -31,9 +31,10 @@ class FailureTable {
  public:
   FailureTable(EventLoop& loop, const FlowTable& flows, EventLog& events);
 
-  /// Adds the events. Ignores the disks that `host` does not own.
+  /// Adds the events. Ignores the disks that `host` does not export.
   void handle_report(const std::string& host, const pb::ClientReport& report);
-  /// Returns null unless the disk's current host has reported a failed request.
+  /// Returns null unless a host of `disk` has reported a failed request. Of a migration's two
+  /// hosts, it prefers lasting failures, and then the later ones.
   const DiskFailures* find_failures(const pb::DiskRecord& disk) const;
 
  private:
@@ -42,7 +43,8 @@ class FailureTable {
   EventLoop& loop_;
   const FlowTable& flows_;
   EventLog& events_;
-  absl::flat_hash_map<DiskId, DiskFailures> disks_;
+  /// Only the hosts that have reported failures.
+  NameMap<absl::flat_hash_map<DiskId, DiskFailures>> hosts_;
   /// By disk name: the Unix time of its latest event, also of an earlier leader.
   NameMap<int64_t> event_times_ms_;
 };

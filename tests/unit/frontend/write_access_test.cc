@@ -49,9 +49,11 @@ class Agent {
   }
 
   /// Returns the request if the backend has received it.
-  std::optional<Request> submit_write(TestClient& client) {
-    client.submit_to_backend(
-        {.client = &client, .operation = Operation::kZero, .range = {0, kSectorBytes}});
+  std::optional<Request> submit_write(TestClient& client, bool is_repetition = false) {
+    client.submit_to_backend({.client = &client,
+                              .operation = Operation::kZero,
+                              .range = {0, kSectorBytes},
+                              .is_repetition = is_repetition});
     const std::vector<Request> requests = std::exchange(backend_.requests, {});
     return requests.empty() ? std::nullopt : std::optional(requests.front());
   }
@@ -64,6 +66,7 @@ class Agent {
     return request.has_value();
   }
 
+  void record_foreign_writer(uint64_t generation) { registry_->record_foreign_writer(generation); }
   void advance_clock() { simulation_.run_for(1ms); }
 
   sim::MemoryWriteAccessStore store;
@@ -337,6 +340,34 @@ TEST(WriteAccess, OnlyOneOfTheFormerWritersOfAProcessCanWriteAfterTheirReconnect
   sim::expect_unless_open_bug("VM-54",
                               agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)),
                               testing::IsFalse());
+}
+
+TEST(WriteAccess, WriteIsNotRepeatedAfterAnotherHostHasWritten) {
+  // The number of restarts before and after the agent learns of that host.
+  for (const auto& [earlier_count, later_count] : {std::pair{0, 1}, {0, 2}, {1, 0}, {1, 1}}) {
+    Agent agent;
+    TestClient& writer = agent.connect("vm");
+    const ConnectionRank rank = writer.get_rank();
+    ASSERT_TRUE(agent.submit_write(writer));
+    if (earlier_count > 0) {
+      agent.restart();
+    }
+    agent.record_foreign_writer(5);
+    if (earlier_count == 0) {
+      // A new write does not end the refusal while an earlier one has no reply.
+      agent.submit_write(writer);
+    }
+    for (int index = 0; index < later_count; ++index) {
+      agent.restart();
+    }
+    TestClient& transferred = agent.connect("vm", rank);
+    EXPECT_FALSE(agent.submit_write(transferred, /*is_repetition=*/true));
+    // This write began after the other host's, and may run again.
+    EXPECT_TRUE(agent.submit_write(transferred));
+    agent.restart();
+    agent.record_foreign_writer(5);
+    EXPECT_TRUE(agent.submit_write(agent.connect("vm", rank), /*is_repetition=*/true));
+  }
 }
 
 TEST(WriteAccess, StateOmitsExitedAndUnidentifiedProcesses) {

@@ -266,6 +266,36 @@ TEST_F(LifeCycle, ReconnectionsOfUnidentifiedProcessesKeepTheirWriteAccessInEith
   }
 }
 
+TEST_F(LifeCycle, OnlyReadsAndNewWritesRunAfterAnotherHostHasWritten) {
+  uint64_t generation = 0;
+  for (const bool is_paused : {true, false}) {
+    guest.submit_write(1, {0, 512});
+    guest.submit_write(2, {0, 512});
+    guest.submit_read(3, {kMiB, 512});
+    run_turns();
+    if (is_paused) {
+      guest.front_end.stop_queues();
+      simulation.run_for(kStopTimeout + 1ms);
+      agent->registry.record_foreign_writer(++generation);
+      guest.front_end.start_queues();
+    } else {
+      agent.emplace(process, paths);
+      agent->registry.record_foreign_writer(++generation);
+    }
+    // It reaches the backend while the repetitions still wait.
+    guest.submit_write(4, {kGiB, 512});
+    simulation.run_for(1100ms);
+    complete_requests();
+    EXPECT_THAT(std::exchange(guest.statuses, {}),
+                UnorderedElementsAre(Pair(1, VIRTIO_BLK_S_IOERR), Pair(2, VIRTIO_BLK_S_IOERR),
+                                     Pair(3, 0), Pair(4, 0)));
+    guest.submit_write(5, {0, 512});
+    complete_requests();
+    EXPECT_THAT(std::exchange(guest.statuses, {}), ElementsAre(Pair(5, 0)));
+    EXPECT_FALSE(agent->store.state.are_repetitions_refused);
+  }
+}
+
 TEST_F(LifeCycle, DevicesOfOneProcessShareTheStopTimeout) {
   Guest sibling{process, paths, {}};
   Guest unrelated{process, paths, {}};

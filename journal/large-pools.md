@@ -23,6 +23,9 @@ Up to 32 servers the mesh stays full. Three things had relied on it:
 - **Positions.** One server in each block of 16 indexes records the block's positions after each round of heartbeats: 48 more commits a second at 192 servers. A block, not a machine, because that also
   helps single-server machines. Each server still writes its own key at its old rate, because hosts trim their replay logs by what that server knows etcd to hold.
 
+The first form forwarded the table for up to 64 hops, to end loops. Seed 2000000022 never finished: after a partition, several servers took each other for their child, and each turn multiplied the table.
+A hop limit bounds only a path that does not branch. A server now sends at most two tables down per second.
+
 ## Map differences
 
 A difference has all server entries and the changed groups, as for hosts. b3f019b also omitted unchanged entries, which needs an exact base, because an entry has no revision and may change back. That would save

@@ -8,6 +8,7 @@
 #include "placement/neighborhood.h"
 #include "protocol/control.pb.h"
 #include "protocol/metadata_keys.h"
+#include "protocol/peer.pb.h"
 #include "sim/cluster/cluster.h"
 
 namespace flowdisk::sim {
@@ -108,6 +109,25 @@ TEST_F(LargePool, SendsMessagesToNeighborsOnlyAndKnowsTheSpaceOfAllServers) {
   // A server that lacks the size of another one reports its capacity as its limit.
   EXPECT_GT(report.data_limit_bytes(), 0);
   EXPECT_LT(report.data_limit_bytes(), report.capacity_bytes());
+}
+
+TEST_F(LargePool, ServersThatTakeEachOtherForTheirChildDoNotMultiplyTheStatuses) {
+  cluster.run_for(1s);
+  // Server 0 becomes a child, and does not learn that it has lost its own children.
+  cluster.get_network().block_both_ways({"server-0", SimMetadata::kMachine});
+  int table_count = 0;
+  cluster.get_server(0).frame_filter = [&](const Identity&, const Frame& frame) {
+    pb::PeerMessage message;
+    if (frame.type != MessageType::kPeer || !frame.parse(message)) {
+      return kDeliverFrame;
+    }
+    table_count += message.statuses().is_from_root() ? 1 : 0;
+    return message.has_heartbeat() ? kDropFrame : kDeliverFrame;
+  };
+  cluster.run_for(8s);
+  cluster.get_server(0).frame_filter = nullptr;
+  EXPECT_GT(table_count, 0);
+  EXPECT_LE(table_count, 16);
 }
 
 TEST_F(LargePool, EvictsACrashedCommitterWithinASecond) {

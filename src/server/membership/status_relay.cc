@@ -36,6 +36,10 @@ void StatusRelay::handle_statuses(const pb::StatusTable& table) {
   for (int index = 0; index < std::min(table.servers_size(), table.statuses_size()); ++index) {
     monitor_.adopt_status(table.servers(index), table.statuses(index));
   }
+  // A loop of children would multiply a table at every turn.
+  if (table.is_from_root() && forward_time_ > context_.loop.now() - kStatusInterval / 2) {
+    return;
+  }
   if (table.hop_count() < kMaxHopCount) {
     pb::PeerMessage message;
     *message.mutable_statuses() = table;
@@ -45,6 +49,7 @@ void StatusRelay::handle_statuses(const pb::StatusTable& table) {
 }
 
 void StatusRelay::send_to_children(const pb::PeerMessage& message) {
+  forward_time_ = context_.loop.now();
   for (const ServerId child : tree_.list_children()) {
     monitor_.get_links().send(child, message);
   }

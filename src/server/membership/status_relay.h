@@ -19,6 +19,8 @@ class StatusRelay {
   const ServerContext context_;
   PeerMonitor& monitor_;
   ServerTree& tree_;
+  /// When this server last sent a table down.
+  Time forward_time_ = Time::min();
   Timer round_timer_{context_.loop, [this] { run_round(); }};
 };
 

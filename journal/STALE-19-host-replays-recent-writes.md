@@ -5,7 +5,7 @@
 - **Cause:** A store's position reaches etcd every 250 ms ([STALE-1](STALE-1-recent-image-passes.md)). Within that time only the partner and the host know of the write, and nobody asked the host.
 - **Fix:** [Write replay](../docs/protocol.md#write-replay). The host keeps the versions of its unrecorded writes, and sends them again without data. A member that lacks one stores a lost marker.
 - **Test:** `WriteReplay.*`, `SafetyRules.*/ReplayWrites` and `StaleStore.AnImageAtTheRecordedPositionServesNoStaleRead`, which was the expected failure.
-  The random runs excuse a stale read only if the writer's agent has exited, or another agent has served the disk.
+  The random runs excuse a stale read only if the writer's host has lost power, or another agent has served the disk.
 - **Runs:** With a build in which every eligible seed ends with a rollback, 1,500 of 1,500 seeds passed (660 rollbacks). Without the rule, 21 of the first 300 failed (126 rollbacks).
   `rollback_serves_stale_read_to_witness.py` held in 4 of 4 runs.
 
@@ -38,18 +38,16 @@ The repair, the wait for a down server, the status and the retention of a substi
 
 ## Cost
 
-- 16 bytes in each write's reply, with one allocation at each end, and about 110 bytes in the host for each write of the last 250 to 500 ms. No wait and no etcd write. The CPU time was not measured.
+- 16 bytes in each write's reply, with one allocation at each end, and about 200 bytes in the host for each write of the last 250 to 500 ms. No wait and no etcd write. The CPU time was not measured.
 - After a restart without a continuous partner, a group's first read waits for one more round trip.
 - Sectors whose only copy is gone for good give `EIO` instead of older data.
 - A host can mark sectors of its own disks as lost. A rebuild retries each page with a marker for 2 s, so a hostile host can slow one down (from reading).
 
 ## What remains
 
-[The protocol](../docs/protocol.md#an-undetectable-rollback) has the proof for a host that loses its memory or its disk by force. It does not cover an agent's restart on a running
-machine, a detachment or a migration between the crash and the server's return. Those end the log only because it is in the agent's memory. Shared memory in the socket holder
-would cover the first. For the others, a release would have to wait until its writes are recorded, which adds an etcd write to each migration.
+The first version kept the log in the agent's memory, and put a restart and a handover into the fault model although the proof does not cover them. That became [STALE-21](STALE-21-replay-log-ends-with-agent.md).
 
 ## Changed checks
 
 - `SafetyRules.*/DetectStaleStore` and `VerifyAfterRestart` run without replays, which hid the removal of those rules.
-- `FaultExcusesTest.ARollbackExcusesOnlyTheWritesSinceItsImage` restarts the agent, because it needs a stale read.
+- `FaultExcusesTest.ARollbackExcusesOnlyTheWritesSinceItsImage` reboots the host, because it needs a stale read.

@@ -244,7 +244,8 @@ std::unique_ptr<HostAgent> start_host_agent(EventLoop& loop, Network& network,
 std::unique_ptr<HostAgent> start_host_agent(EventLoop& loop, Network& network,
                                             StateFile& state_file, HostConfig config,
                                             Callback<void(const Error&)> on_fatal_error) {
-  auto pool = create_pool_client(loop, network, {config.name, config.servers, config.coordinators});
+  auto pool = create_pool_client(
+      loop, network, {config.name, config.servers, config.coordinators, config.replay_memory});
   return start_host_agent(loop, network, state_file, std::move(config), std::move(pool),
                           std::move(on_fatal_error));
 }

@@ -33,6 +33,8 @@ struct HostConfig {
   /// Takes the peer's name of a connection to a Unix socket.
   std::function<bool(const std::string&)> is_process_running = [](const auto&) { return false; };
   GuestLinks guest_links;
+  /// Optional. Passes the replay log to the next process.
+  PersistentMemory replay_memory;
   /// Takes the same name as `is_process_running`, and returns a text for an operator.
   std::function<std::string(const std::string&)> describe_process = [](const auto&) {
     return std::string("a process");

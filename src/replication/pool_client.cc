@@ -18,7 +18,9 @@ constexpr Duration kWatermarkDelay = 1s;
 class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observer {
  public:
   ReplicatedPoolClient(EventLoop& loop, Network& network, PoolClientConfig config)
-      : network_(network), config_(std::move(config)), pool_{.loop = loop} {
+      : network_(network),
+        config_(std::move(config)),
+        pool_{.loop = loop, .replay_log = ReplayLog(config_.replay_memory)} {
     pool_.on_watermark_owed = [this] {
       watermark_timer_.start_no_later_than(pool_.loop.now() + kWatermarkDelay);
     };
@@ -42,6 +44,21 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     pb::ClientMessage message;
     *message.mutable_policy_demands() = std::move(demands);
     pool_.links[server]->send_message(message);
+  }
+
+  std::string export_unrecorded_writes(DiskId disk) override {
+    return pool_.replay_log.export_writes(disk);
+  }
+
+  void import_unrecorded_writes(DiskId disk, uint32_t attach_epoch,
+                                std::string_view writes) override {
+    pool_.replay_log.import_writes(disk, attach_epoch, writes);
+    // A predecessor that was fenced reports late, while the session waits for its leases.
+    for (ReplicatedSession* session : sessions_) {
+      if (Replicator* replicator = session->get_replicator()) {
+        replicator->start_replays();
+      }
+    }
   }
 
   std::unique_ptr<DiskSession> open_session(SessionOptions options) override {

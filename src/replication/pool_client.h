@@ -17,6 +17,7 @@
 #include "protocol/frame.h"
 #include "protocol/latency_histograms.h"
 #include "replication/allocation_map.h"
+#include "replication/replay_record.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
 
@@ -211,6 +212,8 @@ struct PoolClientConfig {
   /// Asked for the first cluster map, which then supplies all servers.
   std::vector<ServerDescription> servers;
   std::vector<NodeAddress> coordinators;
+  /// Optional. Holds the replay log.
+  PersistentMemory replay_memory;
 };
 
 class PoolClient {
@@ -231,6 +234,11 @@ class PoolClient {
   virtual void send_policy_demands(ServerId server, pb::PolicyDemands demands) = 0;
   /// Sets the receiver of the answers.
   virtual void set_demands_callback(Callback<void(const pb::PolicyDemands&)> on_demands) = 0;
+  /// Returns the newest acknowledged writes of `disk` that a rollback could remove unnoticed.
+  virtual std::string export_unrecorded_writes(DiskId /*disk*/) { return {}; }
+  /// Makes the session under `attach_epoch` replay the `writes` that another host has exported.
+  virtual void import_unrecorded_writes(DiskId /*disk*/, uint32_t /*attach_epoch*/,
+                                        std::string_view /*writes*/) {}
   /// Allowed before the map is known. At most one session per disk; each is destroyed before the
   /// client.
   virtual std::unique_ptr<DiskSession> open_session(SessionOptions options) = 0;

@@ -12,10 +12,10 @@ namespace flowdisk {
 /// What the sessions of one host share.
 struct PoolView {
   EventLoop& loop;
+  ReplayLog replay_log;
   std::optional<pb::ClusterMap> map;
   /// Indexed by server. Covers every server of `map`. Any further link is closed.
   std::vector<std::unique_ptr<ServerLink>> links;
-  ReplayLog replay_log;
   /// Runs when a session owes the servers a watermark.
   Task on_watermark_owed;
 };

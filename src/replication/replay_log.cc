@@ -1,9 +1,12 @@
 #include "replication/replay_log.h"
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
 
 #include "placement/cluster_map.h"
 #include "placement/holdings.h"
+#include "protocol/write_replay.h"
 
 namespace flowdisk {
 namespace {
@@ -11,7 +14,7 @@ namespace {
 using Copy = LoggedWrite::Copy;
 
 const pb::Group& get_group(const pb::ClusterMap& map, const LoggedWrite& write) {
-  return map.groups(static_cast<int>(write.location.group));
+  return map.groups(static_cast<int>(write.record.group));
 }
 
 bool has_restarted(const pb::ClusterMap& map, const Copy& copy) {
@@ -24,7 +27,8 @@ bool has_continuous_copy(const pb::ClusterMap& map, const LoggedWrite& write) {
   return std::ranges::any_of(write.copies, [&](const Copy& copy) {
     const pb::Member* member = find_member(get_group(map, write), copy.server);
     return copy.was_complete && !has_restarted(map, copy) && member != nullptr &&
-           member->state() == pb::Member::COMPLETE && member->join_epoch() <= write.group_epoch;
+           member->state() == pb::Member::COMPLETE &&
+           member->join_epoch() <= write.record.group_epoch;
   });
 }
 
@@ -44,10 +48,24 @@ bool is_suspect(const pb::ClusterMap& map, const LoggedWrite& write) {
   const auto may_be_rolled_back = [&](const Copy& copy) {
     return !copy.is_settled && has_restarted(map, copy);
   };
-  return std::ranges::any_of(write.copies, may_be_rolled_back) && !has_continuous_copy(map, write);
+  return write.copies.empty() || (std::ranges::any_of(write.copies, may_be_rolled_back) &&
+                                  !has_continuous_copy(map, write));
+}
+
+/// Returns true if `write` is of another pool, or an operator has given it up.
+bool is_void(const pb::ClusterMap& map, const LoggedWrite& write) {
+  return std::cmp_greater_equal(write.record.group, map.groups_size()) ||
+         get_group(map, write).accepted_loss_epoch() > write.record.group_epoch;
 }
 
 }  // namespace
+
+ReplayLog::ReplayLog(PersistentMemory memory) : records_(std::move(memory)) {
+  for (auto& [record, slot] : records_.load_records()) {
+    suspect_disks_.insert(record.disk);
+    writes_.push_back({.record = record, .slot = std::move(slot)});
+  }
+}
 
 Copy ReplayLog::record_reply(const pb::ClusterMap& map, const pb::Member& member,
                              WritePosition position) {
@@ -68,6 +86,8 @@ void ReplayLog::add_write(LoggedWrite write) {
   if (writes_.size() >= prune_count_) {
     prune_writes();
   }
+  // The new slot is valid before the old one is freed.
+  write.slot = records_.store_record(write.record);
   writes_.push_back(std::move(write));
 }
 
@@ -80,7 +100,7 @@ void ReplayLog::prune_writes() {
     }
   }
   std::erase_if(writes_, [](const LoggedWrite& write) {
-    return std::ranges::all_of(write.copies, &Copy::is_settled);
+    return !write.copies.empty() && std::ranges::all_of(write.copies, &Copy::is_settled);
   });
   constexpr size_t kRetainedCount = kMaxWriteCount / 4 * 3;
   if (writes_.size() > kRetainedCount) {
@@ -90,10 +110,7 @@ void ReplayLog::prune_writes() {
 }
 
 void ReplayLog::handle_map(const pb::ClusterMap& map) {
-  // An operator has given these up.
-  std::erase_if(writes_, [&](const LoggedWrite& write) {
-    return get_group(map, write).accepted_loss_epoch() > write.group_epoch;
-  });
+  std::erase_if(writes_, [&](const LoggedWrite& write) { return is_void(map, write); });
   for (LoggedWrite& write : writes_) {
     for (Copy& copy : write.copies) {
       copy.is_settled = copy.is_settled || is_superseded(map, write, copy);
@@ -103,7 +120,7 @@ void ReplayLog::handle_map(const pb::ClusterMap& map) {
   suspect_disks_.clear();
   for (const LoggedWrite& write : writes_) {
     if (is_suspect(map, write)) {
-      suspect_disks_.insert(write.disk);
+      suspect_disks_.insert(write.record.disk);
     }
   }
 }
@@ -111,18 +128,41 @@ void ReplayLog::handle_map(const pb::ClusterMap& map) {
 std::vector<LoggedWrite> ReplayLog::take_suspect_writes(const pb::ClusterMap& map, DiskId disk) {
   std::vector<LoggedWrite> suspects;
   if (suspect_disks_.erase(disk) > 0) {
-    const auto is_taken = [&](const LoggedWrite& write) {
-      return write.disk == disk && is_suspect(map, write);
-    };
-    std::ranges::copy_if(writes_, std::back_inserter(suspects), is_taken);
-    std::erase_if(writes_, is_taken);
+    std::vector<LoggedWrite> others;
+    for (LoggedWrite& write : writes_) {
+      if (write.record.disk != disk || (!is_void(map, write) && !is_suspect(map, write))) {
+        others.push_back(std::move(write));
+      } else if (!is_void(map, write)) {
+        suspects.push_back(std::move(write));
+      }
+    }
+    writes_ = std::move(others);
   }
   return suspects;
 }
 
 void ReplayLog::return_suspect_write(LoggedWrite write) {
-  suspect_disks_.insert(write.disk);
+  suspect_disks_.insert(write.record.disk);
   add_write(std::move(write));
+}
+
+std::string ReplayLog::export_writes(DiskId disk) {
+  prune_writes();
+  std::vector<ReplayRecord> records = records_.list_records(disk);
+  std::ranges::sort(records, std::greater(), &ReplayRecord::get_version);
+  return {reinterpret_cast<const char*>(records.data()),
+          std::min(records.size() * sizeof(ReplayRecord), kMaxUnrecordedWriteBytes)};
+}
+
+void ReplayLog::import_writes(DiskId disk, uint32_t attach_epoch, std::string_view writes) {
+  for (; writes.size() >= sizeof(ReplayRecord); writes.remove_prefix(sizeof(ReplayRecord))) {
+    ReplayRecord record;
+    std::memcpy(&record, writes.data(), sizeof(record));
+    if (record.is_valid() && record.disk == disk && record.session.attach_epoch < attach_epoch) {
+      record.attach_epoch = attach_epoch;
+      return_suspect_write({.record = record});
+    }
+  }
 }
 
 }  // namespace flowdisk

@@ -5,11 +5,13 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
+#include <string>
+#include <string_view>
 #include <vector>
 
-#include "placement/striping.h"
 #include "protocol/cluster_map.pb.h"
 #include "protocol/frame.h"
+#include "replication/replay_record.h"
 
 namespace flowdisk {
 
@@ -25,20 +27,25 @@ struct LoggedWrite {
     uint64_t durable_sequence = 0;
   };
 
-  DiskId disk = 0;
-  Striping::Location location;
-  Version version;
-  bool is_zero = false;
-  /// In which `copies` were the members.
-  Epoch group_epoch = 0;
+  ReplayRecord record;
+  /// The members in `record.group_epoch`. Empty for a write of another process or host, which is
+  /// replayed in any case.
   absl::InlinedVector<Copy, 2> copies;
+  /// Keeps `record` in the persistent memory, also during a replay.
+  ReplayRecordTable::Slot slot;
 };
 
 class ReplayLog {
  public:
-  /// About 30 MiB, and over 1 s of a host's writes. It is reached only while servers cannot write
+  /// About 50 MiB, and over 1 s of a host's writes. It is reached only while servers cannot write
   /// to etcd. The oldest writes are then dropped.
   static constexpr size_t kMaxWriteCount = 1 << 18;
+
+  /// Takes over the writes that the previous process has left in `memory`.
+  explicit ReplayLog(PersistentMemory memory = {});
+  ReplayLog(const ReplayLog&) = delete;
+  ReplayLog& operator=(const ReplayLog&) = delete;
+  ~ReplayLog() { records_.close(); }
 
   /// Records a reply of `member`, and returns its copy. `map` has the group epoch of that reply.
   LoggedWrite::Copy record_reply(const pb::ClusterMap& map, const pb::Member& member,
@@ -51,6 +58,9 @@ class ReplayLog {
   std::vector<LoggedWrite> take_suspect_writes(const pb::ClusterMap& map, DiskId disk);
   /// Takes back a write whose replay is unfinished.
   void return_suspect_write(LoggedWrite write);
+  /// See `PoolClient` for these two.
+  std::string export_writes(DiskId disk);
+  void import_writes(DiskId disk, uint32_t attach_epoch, std::string_view writes);
   size_t get_write_count() const { return writes_.size(); }
 
  private:
@@ -63,6 +73,7 @@ class ReplayLog {
 
   void prune_writes();
 
+  ReplayRecordTable records_;
   /// Oldest first.
   std::vector<LoggedWrite> writes_;
   /// Indexed by server.

@@ -152,6 +152,7 @@ void ReplicatedSession::open_groups() {
 
 void ReplicatedSession::handle_opened(ServerId server, Session previous_fence) {
   replicator_->owe_watermark(server);
+  replicator_->start_replays();
   if (previous_fence != session_ && previous_fence.attach_epoch == session_.attach_epoch &&
       previous_fence.counter > options_.recorded_counter && options_.on_unknown_predecessor) {
     options_.recorded_counter = kMaxCounter;

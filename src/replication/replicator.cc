@@ -292,8 +292,15 @@ std::optional<ServerId> Replicator::choose_read_server(const Transfer& transfer)
   int best_score = -1;
   for (const pb::Member& member : get_group(transfer).members()) {
     const ServerId server = member.server();
-    if (!can_serve_reads(*pool_.map, get_group(transfer), member) ||
-        replayer_.is_awaited(transfer.fragment.location.group, server)) {
+    if (!can_serve_reads(*pool_.map, get_group(transfer), member)) {
+      continue;
+    }
+    if (replayer_.is_awaited(transfer.fragment.location.group, server)) {
+      // An in-doubt repair asks each member in turn, and needs all of them for its writes anyway.
+      if ((transfer.flags & kIoFlagRepairRead) != 0 &&
+          server == transfer.fragment.preferred_server) {
+        return std::nullopt;
+      }
       continue;
     }
     const bool is_reachable = pool_.links[server]->get_state().route != RouteKind::kNone;
@@ -428,11 +435,14 @@ void Replicator::complete_write(TransferHandle transfer) {
 }
 
 void Replicator::log_write(const Transfer& write) {
-  LoggedWrite entry{.disk = disk_,
-                    .location = write.fragment.location,
-                    .version = {session_, write.sequence},
-                    .is_zero = write.fragment.operation == Operation::kZero,
-                    .group_epoch = write.group_epoch};
+  LoggedWrite entry{.record = {.disk = disk_,
+                               .range = write.fragment.location.range,
+                               .sequence = write.sequence,
+                               .group_epoch = write.group_epoch,
+                               .session = session_,
+                               .group = write.fragment.location.group,
+                               .attach_epoch = session_.attach_epoch,
+                               .is_zero = write.fragment.operation == Operation::kZero}};
   for (const Attempt& attempt : write.attempts) {
     if (!attempt.position) {
       return;

@@ -45,6 +45,8 @@ class Replicator {
   bool has_blocked_write(GroupId group) const;
 
   void handle_map();
+  /// Sends the replays that are new, or that a server has refused before it opened the session.
+  void start_replays() { replayer_.handle_map(); }
   /// Moves reads away from the servers that no route reaches.
   void reroute_reads();
   /// Records that `server` may hold in-doubt extents of this session.

@@ -23,6 +23,9 @@ WriteReplayer::WriteReplayer(PoolView& pool, DiskId disk, Session session, Task 
 }
 
 WriteReplayer::~WriteReplayer() {
+  for (LoggedWrite& write : later_writes_) {
+    pool_.replay_log.return_suspect_write(std::move(write));
+  }
   for (Replay& replay : std::views::values(replays_)) {
     cancel_attempts(replay);
     for (LoggedWrite& write : replay.writes) {
@@ -33,10 +36,16 @@ WriteReplayer::~WriteReplayer() {
 
 void WriteReplayer::handle_map() {
   for (LoggedWrite& write : pool_.replay_log.take_suspect_writes(*pool_.map, disk_)) {
+    if (write.record.session > session_) {
+      // The servers know that session, so this one either moves above it or is fenced.
+      later_writes_.push_back(std::move(write));
+      continue;
+    }
     // Another owner may have read the older data in between, and rely on it.
-    if (write.version.session.attach_epoch + 1 >= session_.attach_epoch &&
-        write.version.session <= session_ && is_enforced(SafetyRule::kReplayWrites)) {
-      Replay& replay = replays_[write.location.group];
+    if (write.record.attach_epoch + 1 >= session_.attach_epoch &&
+        is_enforced(SafetyRule::kReplayWrites)) {
+      Replay& replay = replays_[write.record.group];
+      write.record.attach_epoch = session_.attach_epoch;
       replay.writes.push_back(std::move(write));
       replay.group_epoch = 0;
     }
@@ -47,9 +56,10 @@ void WriteReplayer::handle_map() {
     if (std::exchange(replay.group_epoch, group.epoch()) != group.epoch()) {
       cancel_attempts(replay);
       std::erase_if(replay.writes, [&](const LoggedWrite& write) {
-        return group.accepted_loss_epoch() > write.group_epoch;
+        return group.accepted_loss_epoch() > write.record.group_epoch;
       });
-      std::ranges::sort(replay.writes, {}, &LoggedWrite::version);
+      std::ranges::sort(replay.writes, {},
+                        [](const LoggedWrite& write) { return write.record.get_version(); });
       const std::vector<ServerId> sources = list_merged_servers(group);
       for (const pb::Member& member : group.members()) {
         replay.attempts[member.server()].is_derived =
@@ -108,11 +118,11 @@ pb::OpenRequest WriteReplayer::create_request(GroupId group, const Replay& repla
   for (const LoggedWrite& write :
        remaining.first(std::min(remaining.size(), kMaxReplayWriteCount))) {
     pb::WriteReplay::Write& message = *request.mutable_replay()->add_writes();
-    message.set_offset(write.location.range.offset);
-    message.set_length(write.location.range.length);
-    encode_session(write.version.session, message.mutable_session());
-    message.set_sequence(write.version.sequence);
-    message.set_is_zero(write.is_zero);
+    message.set_offset(write.record.range.offset);
+    message.set_length(write.record.range.length);
+    encode_session(write.record.session, message.mutable_session());
+    message.set_sequence(write.record.sequence);
+    message.set_is_zero(write.record.is_zero != 0);
   }
   return request;
 }
@@ -157,7 +167,7 @@ void WriteReplayer::finish_replay(GroupId group) {
     return;
   }
   for (LoggedWrite& write : replay.writes) {
-    write.group_epoch = replay.group_epoch;
+    write.record.group_epoch = replay.group_epoch;
     write.copies = copies;
     pool_.replay_log.add_write(std::move(write));
   }

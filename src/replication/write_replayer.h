@@ -62,6 +62,7 @@ class WriteReplayer {
   const Session session_;
   Task on_answered_;
   std::map<GroupId, Replay> replays_;
+  std::vector<LoggedWrite> later_writes_;
   Timer retry_timer_{pool_.loop, [this] { send_attempts(); }};
 };
 

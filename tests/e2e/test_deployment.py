@@ -81,7 +81,7 @@ def test_packaged_program_serves_a_disk_across_a_change_of_authority(deployment)
     uri = deployment.create_attached_disk("payments", reservation=100)
     contents = write_random_contents(uri)
     # There is no socket for fault controls.
-    sockets = sorted((deployment.root / "host-0").iterdir())
+    sockets = sorted(filter(Path.is_socket, (deployment.root / "host-0").iterdir()))
     assert [path.suffix or path.name for path in sockets] == [".exports", ".sock", ".vblk"]
     assert {path.stat().st_mode & 0o777 for path in sockets} == {0o660}
     device = (deployment.root / "state/server-1/device").stat()

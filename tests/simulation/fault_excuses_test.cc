@@ -17,14 +17,14 @@ class FaultExcusesTest : public testing::Test {
   Duration get_time() { return cluster.get_simulation().get_elapsed(); }
 
   /// Server 1 loses a write, and starts without its partner.
-  void read_after_rollback(bool restarts_agent) {
+  void read_after_rollback(bool reboots_host) {
     DeviceImage image = cluster.get_server(1).device.get_durable_image();
     image_time = get_time();
     ASSERT_TRUE(cluster.write_block());
     cluster.crash_all_servers();
     restore_time = get_time();
-    if (restarts_agent) {
-      cluster.get_host(0).restart();
+    if (reboots_host) {
+      cluster.get_host(0).restart(CrashKind::kPowerLoss);
     }
     cluster.get_server(1).device.restore_image(std::move(image));
     for (const ServerId server : {1, 2, 3}) {
@@ -50,7 +50,7 @@ class FaultExcusesTest : public testing::Test {
 };
 
 TEST_F(FaultExcusesTest, ARollbackExcusesOnlyTheWritesSinceItsImage) {
-  read_after_rollback(/*restarts_agent=*/true);
+  read_after_rollback(/*reboots_host=*/true);
   EXPECT_THAT(list_violations_after(1, image_time), Not(IsEmpty()));
   EXPECT_THAT(list_violations_after(0, restore_time + 1ms), Not(IsEmpty()));
   EXPECT_THAT(list_violations_after(0, image_time), IsEmpty());
@@ -58,7 +58,7 @@ TEST_F(FaultExcusesTest, ARollbackExcusesOnlyTheWritesSinceItsImage) {
 
 TEST_F(FaultExcusesTest, ARollbackExcusesNoReadOfTheAgentThatGotTheAcknowledgement) {
   removed_safety_rules = uint64_t{1} << std::to_underlying(SafetyRule::kReplayWrites);
-  read_after_rollback(/*restarts_agent=*/false);
+  read_after_rollback(/*reboots_host=*/false);
   EXPECT_THAT(list_violations_after(0, image_time), Not(IsEmpty()));
 }
 

@@ -124,6 +124,86 @@ TEST_F(WriteReplay, SurvivesANewAttachmentOnTheSameHost) {
   expect_wait_for_partner();
 }
 
+TEST_F(WriteReplay, SurvivesRestartsOfTheAgent) {
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_all_servers();
+  for (int restart = 0; restart < 2; ++restart) {
+    host.restart();
+    cluster.run_for(2s);
+  }
+  roll_back_without_partner();
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 5s));
+  expect_wait_for_partner();
+}
+
+TEST_F(WriteReplay, SurvivesARestartOfTheAgentDuringTheReplay) {
+  ASSERT_TRUE(cluster.write_block());
+  SingleGroupCluster::delay_messages(
+      server, [](const Message& message) { return message.client.open_request().has_replay(); });
+  roll_back_without_partner();
+  host.crash();
+  server.frame_filter = nullptr;
+  host.start();
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 5s));
+  expect_wait_for_partner();
+}
+
+/// Host 0 reaches the manager, and has written just before the crash of all servers.
+class ReplayHandover : public WriteReplay {
+ protected:
+  void SetUp() override {
+    cluster.get_network().heal_all();
+    cluster.run_for(3s);
+    WriteReplay::SetUp();
+    ASSERT_TRUE(cluster.write_block());
+    cluster.crash_all_servers();
+  }
+
+  void migrate_disk() {
+    const auto result = cluster.call_api("POST", "/v1/disks/disk-0/attach",
+                                         {{"host", "host-1"}, {"migrate", true}});
+    ASSERT_EQ(result.status, 200) << result.body;
+    const std::string uri = result.body.at("nbd_uri");
+    cluster.disk.connect_client("host-1", uri.substr(uri.find("socket=") + 7));
+    cluster.disk.get_client().submit_request(kRead, kOtherBlock);
+    cluster.run_for(5s);
+  }
+
+  void expect_replay_by_next_owner() {
+    roll_back_without_partner();
+    EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
+    expect_wait_for_partner();
+  }
+};
+
+TEST_F(ReplayHandover, FollowsADetachment) {
+  cluster.disk.get_client().close();
+  cluster.run_for(1s);
+  ASSERT_EQ(cluster.call_api("POST", "/v1/disks/disk-0/detach").status, 200);
+  cluster.run_for(1s);
+  host.crash(CrashKind::kPowerLoss);
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayHandover, FollowsAMigration) {
+  migrate_disk();
+  host.crash(CrashKind::kPowerLoss);
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayHandover, FollowsAMigrationWhoseSourceCannotDrain) {
+  cluster.disk.get_client().submit_request(kRead, kHole);
+  cluster.run_for(100ms);
+  migrate_disk();
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayHandover, FollowsAForcedAttachmentIfTheOwnerAnswers) {
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  expect_replay_by_next_owner();
+}
+
 TEST_F(WriteReplay, AWriteIntoAHoleDoesNotReadAsZeros) {
   ASSERT_TRUE(cluster.disk.write_range(kHole));
   roll_back_without_partner();
@@ -190,7 +270,7 @@ TEST_F(WriteReplay, ReachesASubstituteThatIsPromotedAfterItHasScannedTheImage) {
   cluster.get_network().heal_all();
   ASSERT_TRUE(cluster.wait_until_replicated());
   // The next agent has no replay log.
-  host.restart();
+  host.restart(CrashKind::kPowerLoss);
   cluster.crash_and_evict(1);
   expect_wait_for_partner();
 }

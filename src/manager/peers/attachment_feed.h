@@ -67,6 +67,9 @@ class AttachmentFeed {
     std::optional<uint32_t> unused_attach_epoch;
     uint32_t released_attach_epoch = 0;
     std::string limiter_state;
+    /// Of the owner under `written_attach_epoch`, until the next one serves the disk.
+    std::string unrecorded_writes;
+    uint32_t written_attach_epoch = 0;
   };
   struct Waiter {
     Callback<bool()> condition;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <cstring>
+
 namespace flowdisk {
 namespace {
 
@@ -23,7 +25,9 @@ class ReplayLogTest : public testing::Test {
 
   /// Each write has a commit of its own, whose sequence is the write's.
   void add_write(uint64_t sequence, uint64_t recorded_sequence) {
-    LoggedWrite write{.disk = kDisk, .version = {.sequence = sequence}, .group_epoch = 1};
+    LoggedWrite write{
+        .record = {
+            .disk = kDisk, .range = {0, kSectorBytes}, .sequence = sequence, .group_epoch = 1}};
     for (const pb::Member& member : group.members()) {
       write.copies.push_back(log.record_reply(map, member, {sequence, recorded_sequence}));
     }
@@ -38,7 +42,12 @@ class ReplayLogTest : public testing::Test {
 
   pb::ClusterMap map;
   pb::Group& group = *map.add_groups();
-  ReplayLog log;
+  std::vector<std::byte> bytes;
+  const PersistentMemory memory = [this](size_t min_bytes) {
+    bytes.resize(std::max(bytes.size(), min_bytes));
+    return std::span(bytes);
+  };
+  ReplayLog log{memory};
 };
 
 TEST_F(ReplayLogTest, KeepsAtMostTwiceTheUnrecordedWrites) {
@@ -60,7 +69,7 @@ TEST_F(ReplayLogTest, DropsTheOldestWritesAtItsLimit) {
   }
   restart_server(0);
   restart_server(1);
-  EXPECT_EQ(log.take_suspect_writes(map, kDisk).back().version.sequence, kWriteCount);
+  EXPECT_EQ(log.take_suspect_writes(map, kDisk).back().record.sequence, kWriteCount);
 }
 
 TEST_F(ReplayLogTest, DropsAWriteOnceTheRestartedServerHasBeenComparedWithAContinuousCopy) {
@@ -91,6 +100,36 @@ TEST_F(ReplayLogTest, DoesNotApplyThePositionOfALaterProcess) {
   add_write(7, 7);
   log.handle_map(map);
   EXPECT_THAT(log.take_suspect_writes(map, kDisk), SizeIs(1));
+}
+
+TEST_F(ReplayLogTest, LeavesOnlyTheUnrecordedWritesInItsMemory) {
+  add_write(1, 0);
+  add_write(2, 1);
+  log.handle_map(map);
+  std::vector<std::byte> image = bytes;
+  ReplayLog successor([&](size_t) { return std::span(image); });
+  const std::vector<LoggedWrite> writes = successor.take_suspect_writes(map, kDisk);
+  ASSERT_THAT(writes, SizeIs(1));
+  EXPECT_EQ(writes[0].record.sequence, 2);
+}
+
+TEST_F(ReplayLogTest, ImportsOnlyValidWritesOfTheDiskAndPool) {
+  add_write(1, 0);
+  const std::string valid = log.export_writes(kDisk);
+  const auto count_imports = [&](auto edit) {
+    ReplayRecord record;
+    std::memcpy(&record, valid.data(), sizeof(record));
+    edit(record);
+    ReplayLog successor;
+    successor.import_writes(kDisk, 1, {reinterpret_cast<const char*>(&record), sizeof(record)});
+    return successor.take_suspect_writes(map, kDisk).size();
+  };
+  EXPECT_EQ(count_imports([](ReplayRecord&) {}), 1);
+  EXPECT_EQ(count_imports([](ReplayRecord& record) { ++record.disk; }), 0);
+  EXPECT_EQ(count_imports([](ReplayRecord& record) { ++record.group; }), 0);
+  EXPECT_EQ(count_imports([](ReplayRecord& record) { ++record.range.length; }), 0);
+  EXPECT_EQ(count_imports([](ReplayRecord& record) { ++record.session.attach_epoch; }), 0);
+  EXPECT_EQ(count_imports([](ReplayRecord& record) { ++record.format_version; }), 0);
 }
 
 }  // namespace

@@ -27,11 +27,11 @@ void Node::start() {
 void Node::crash(CrashKind kind) {
   if (kind == CrashKind::kPowerLoss) {
     environment_.network.set_powered(get_name(), false);
+    power_loss_times_.push_back(environment_.simulation.get_elapsed());
   }
   if (!is_running()) {
     return;
   }
-  exit_times_.push_back(environment_.simulation.get_elapsed());
   process_->crash(kind);
   destroy_role();
   metadata_.reset();
@@ -83,8 +83,19 @@ void ServerNode::destroy_role() {
   storage_.reset();
 }
 
+void HostNode::crash(CrashKind kind) {
+  Node::crash(kind);
+  if (kind == CrashKind::kPowerLoss) {
+    replay_memory_.clear();
+  }
+}
+
 void HostNode::start_role(SimProcess& process, Network& network, MetadataStore& /*metadata*/) {
   open_state_file_ = state_file.open(process);
+  config.replay_memory = [this](size_t min_bytes) {
+    replay_memory_.resize(std::max(replay_memory_.size(), min_bytes));
+    return std::span(replay_memory_);
+  };
   config.guest_links.load_write_access = [this](const auto& path) { return writer_files_[path]; };
   config.guest_links.store_write_access = [this](const auto& path, const auto& contents) {
     writer_files_[path] = contents;

@@ -44,8 +44,8 @@ class Node {
   bool is_paused() const { return is_running() && process_->is_paused(); }
   /// Returns the errors with which the role ended its processes. Nothing restarts such a process.
   const std::vector<Error>& get_fatal_errors() const { return fatal_errors_; }
-  /// Returns the `Simulation::get_elapsed()` at which each process ended.
-  const std::vector<Duration>& get_exit_times() const { return exit_times_; }
+  /// Returns the `Simulation::get_elapsed()` of each power loss.
+  const std::vector<Duration>& get_power_loss_times() const { return power_loss_times_; }
 
   /// Applies from the next `start`.
   ClockOptions clock;
@@ -64,7 +64,7 @@ class Node {
   std::unique_ptr<Network> network_;
   std::unique_ptr<MetadataStore> metadata_;
   std::vector<Error> fatal_errors_;
-  std::vector<Duration> exit_times_;
+  std::vector<Duration> power_loss_times_;
 };
 
 /// A node whose process runs one `Service`.
@@ -116,6 +116,8 @@ class HostNode final : public RoleNode<HostAgent, HostConfig> {
  public:
   using RoleNode::RoleNode;
 
+  void crash(CrashKind kind = CrashKind::kProcessExit) override;
+
   SimFile state_file;
 
  private:
@@ -123,6 +125,7 @@ class HostNode final : public RoleNode<HostAgent, HostConfig> {
   void destroy_role() override;
 
   std::unique_ptr<StateFile> open_state_file_;
+  std::vector<std::byte> replay_memory_;
   /// By socket path. See `GuestLinks`.
   std::map<std::string, std::string> writer_files_;
 };

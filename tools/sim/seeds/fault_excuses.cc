@@ -49,11 +49,11 @@ bool FaultExcuses::is_replay_log_lost(SimDisk& disk, const Request& write,
     return time >= write.issued && time <= read.completed;
   };
   const std::string& socket_path = disk.get_client(write.owner).get_socket_path();
-  const auto has_agent_exited = [&](const HostNode* host) {
+  const auto has_lost_power = [&](const HostNode* host) {
     return socket_path.starts_with(host->config.socket_directory + "/") &&
-           std::ranges::any_of(host->get_exit_times(), is_in_period);
+           std::ranges::any_of(host->get_power_loss_times(), is_in_period);
   };
-  return read.owner != write.owner || std::ranges::any_of(cluster_.get_hosts(), has_agent_exited) ||
+  return read.owner != write.owner || std::ranges::any_of(cluster_.get_hosts(), has_lost_power) ||
          std::ranges::any_of(disk.get_record().requests, is_other_owner);
 }
 

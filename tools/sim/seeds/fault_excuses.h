@@ -48,8 +48,8 @@ class FaultExcuses {
     size_t end_index = SIZE_MAX;
   };
 
-  /// Returns true if the agent that served `write` has exited, or another one has served the disk,
-  /// before `read` completed.
+  /// Returns true if the host that served `write` has lost its power, or another one has served the
+  /// disk, before `read` completed.
   bool is_replay_log_lost(SimDisk& disk, const check::Request& write,
                           const check::Request& read) const;
   bool is_rolled_back(SimDisk& disk, const check::Request& read, uint64_t offset) const;

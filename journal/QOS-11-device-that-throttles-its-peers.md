@@ -12,7 +12,7 @@ Found by an independent test of rates (model-labelled).
 - **Open:** The script still fails. On an overloaded machine, its worst window rose from 65-73% to 81-93% in four runs, and the control had 102%.
   The one run whose log was read evicted the server. The rest is not traced. At the script's rates, 1 of 16 simulator seeds missed one window, by 0.03%.
 
-## QOS-22 (open)
+## QOS-22 ([fixed later](margin-floor-and-late-devices.md))
 
 A device above half of its speed stays, even if its share of the reserved writes does not fit. At 55%, every window misses, down to 88%:
 `SlowServerDevice.At55Percent*` is expected to fail. By the rule, one above a third also stays if the pool serves only writes.

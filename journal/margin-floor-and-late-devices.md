@@ -47,6 +47,10 @@ A paced disk still misses, because its backlog is owed after 100 ms.
 The hot group was first taken for a matter of skew. Counting the skew without the increase passed at the test's seed, and missed windows at two of three others.
 Withholding the increase from disks with a skew level passed at five seeds, and left `LargeRequests` broken. The rule for late jobs replaced it, and passes at the three seeds tried.
 
+`LargeRequests` with a live manager then still missed at 3 of 6 seeds, and at 2 of 12 without the increase. A threshold of 10 ms instead of 50 passed the test's own seed only by chance.
+The skew meter's slack of 8 units was below one request of 1 MiB, so even disks got skew levels, and yielded for a second. The slack is now half of the disk's
+largest recent request, up to 1 MiB. Seeds 0 to 5 then met every window, with and without a manager, and so did the new seeds 6 to 11 with one.
+
 ## 3. The floor is 1% beside late jobs with skew
 
 | Windows met, % (greedy units/s) | `skew/zipf-writers-6`, seed 701 | `skew/zipf-writers-8`, seed 702 | The other four runs |

@@ -79,3 +79,11 @@ But the migration copies each pinned range, which would be a whole group for eac
 | the planner's synchronous question whether a dispute is open | "Open" while the index is read. That only delays a map change, or gives a merge arbiters that it soon releases. |
 
 Seeds from 1,000,000,000 on run format 2. 60% of them have `SlowIndexStore`, and 80% a cache of 1 to 64 KiB.
+
+Two faults of format 2 came from these tests:
+
+- **Seed 1000003107:** three unreadable pages stopped a server, although the parity should replace any four in a row. The parity pages of a run's last stripe started at column 0,
+  so unless its page count was a multiple of four, a column's last page lay within three pages of its parity. The unit test had damaged only data pages. Each parity page now has a position of its own column.
+- **Tombstones were not merged.** With `FLOWDISK_TEST_SECOND_FORMAT=1`, 244 of 254 directed tests of the store's users passed. Nine of the others read the index without a pin, or assume format 1 in their set-up.
+  In the last, a trim's merge saw only cached neighbors, and nothing asked for a sweep: 4,096 trims left 4,096 tombstones, 7.9% of a small store. A group with new tombstones is now swept once
+  they take 1% of the capacity. Sweeping after every such trim was not built: it would read the group's whole index continuously.

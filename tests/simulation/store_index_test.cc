@@ -176,6 +176,25 @@ TEST(StoreMigration, WaitsUntilTheUpgradeIsFinalized) {
   EXPECT_TRUE(cluster.wait_until([&] { return count_migrated_servers(cluster) == 4; }));
 }
 
+TEST(StoreIndex, TombstonesWithUncachedNeighborsTakeAtMostOnePercent) {
+  ClusterOptions options = use_small_cache(
+      {.server_count = 2, .layout = {.group_count = 1}, .device_bytes = 16 * kMiB}, kKiB);
+  options.server.index_options.max_checkpoint_interval_bytes = 128 * kKiB;
+  SimCluster cluster(options);
+  SimDisk& disk = cluster.add_disk({.size_bytes = 16 * kMiB});
+  constexpr uint64_t kBlockCount = 4096;
+  for (const auto type : {check::RequestType::kWrite, check::RequestType::kTrim}) {
+    for (uint64_t index = 0; index < kBlockCount; ++index) {
+      disk.get_client().submit_request(type, {index * 1531 % kBlockCount * 4 * kKiB, kSectorBytes});
+    }
+    ASSERT_TRUE(cluster.wait_until([&] { return disk.get_client().is_idle(); }));
+  }
+  cluster.run_for(3s);
+  const SpaceUsage usage = get_store(cluster, 0).get_space_usage();
+  EXPECT_LE(usage.tombstone_bytes, usage.capacity_bytes / 100);
+  expect_intact_copies(cluster);
+}
+
 // 8,000 device units/s. With a read of the index for each request, the two disks reserve 60%.
 TEST(SlowStoreIndex, ReservationsHoldWithAColdCacheDuringMergesAndADeletion) {
   constexpr uint64_t kReservation = 800;

@@ -346,10 +346,13 @@ class IoService::Job final : public PinnedJob {
         !merge_extent(store_, request_.group, extent, data_, should_replace, is_repair)) {
       status_ = IoStatus::kRetryLater;
     }
-    if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero() &&
-        !service_.tombstone_merger_.merge_tombstones(
-            request_.group, extent, {request_.session, request_.watermark}, earlier_version)) {
-      service_.tombstone_sweeper_.request_sweep(request_.group);
+    if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero()) {
+      if (service_.tombstone_merger_.merge_tombstones(
+              request_.group, extent, {request_.session, request_.watermark}, earlier_version)) {
+        service_.tombstone_sweeper_.record_trim(request_.group);
+      } else {
+        service_.tombstone_sweeper_.request_sweep(request_.group);
+      }
     }
     data_ = {};
     if (status_ == IoStatus::kOk && remaining_range_.length > 0) {

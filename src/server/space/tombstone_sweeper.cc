@@ -28,6 +28,12 @@ void TombstoneSweeper::request_sweep(GroupId group) {
   }
 }
 
+void TombstoneSweeper::record_trim(GroupId group) {
+  if (context_.store.get_index_status().run_count > 0) {
+    trimmed_groups_.insert(group);
+  }
+}
+
 bool TombstoneSweeper::has_unswept_groups() const {
   for (int group = 0; group < context_.maps.get_map().groups_size(); ++group) {
     if (find_membership(group) && !is_swept(group)) {
@@ -98,6 +104,11 @@ void TombstoneSweeper::start_round() {
     }
     return true;
   });
+  if (has_excess_tombstones(context_.store)) {
+    for (const GroupId group : std::exchange(trimmed_groups_, {})) {
+      swept_memberships_.erase(group);
+    }
+  }
   const bool has_tombstones = context_.store.get_space_usage().tombstone_bytes > 0;
   for (int group = 0; group < context_.maps.get_map().groups_size(); ++group) {
     if (can_sweep(group) && !is_swept(group)) {

@@ -2,12 +2,28 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cstdlib>
+
+#include "sim/cluster/slow_index_store.h"
+
 namespace flowdisk::sim {
 namespace {
 
 std::function<Duration()> bind_busy_time(const SimProcess& process) {
   return [&cpu = process.get_simulation().get_cpu(process.get_machine())] {
     return cpu.get_busy_time();
+  };
+}
+
+/// tests/simulation/CMakeLists.txt runs some tests again with this variable.
+void apply_test_format(ServerConfig& config) {
+  if (std::getenv("FLOWDISK_TEST_SECOND_FORMAT") == nullptr) {
+    return;
+  }
+  config.migrates_store = true;
+  config.index_options = {.cache_bytes = 16 * kKiB, .max_checkpoint_interval_bytes = 256 * kKiB};
+  config.wrap_store = [](EventLoop& loop, std::unique_ptr<BlockStore> store) {
+    return create_slow_index_store(loop, std::move(store), {.load_delay = {20us, 200us}});
   };
 }
 
@@ -74,6 +90,7 @@ RangePin ServerNode::inspect_range(const KeyRange& range) const {
 void ServerNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
   storage_ = (foreign_device != nullptr ? *foreign_device : device).open(process);
   config.get_cpu_time = config.get_busy_time = bind_busy_time(process);
+  apply_test_format(config);
   service = start_storage_server(process, network, *storage_, metadata, config,
                                  make_fatal_error_handler());
 }

@@ -36,7 +36,7 @@ struct Options {
   double warmup_passes = 2;
   double measured_passes = 1;
   uint64_t cache_bytes = 0;
-  bool keeps_first_format = false;
+  bool migrates = false;
   bool is_sequential = false;
   bool fills_sequentially = false;
   bool discards_data = false;
@@ -120,7 +120,7 @@ class Benchmark {
         {.on_failure = [](const Error& error) { throw std::runtime_error(error.message); }},
         [this](Result<std::unique_ptr<BlockStore>> store) {
           store_ = get_or_throw(std::move(store));
-          if (!options_.keeps_first_format) {
+          if (options_.migrates) {
             store_->permit_migration();
           }
           loop_->stop();
@@ -357,9 +357,9 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--passes", options.measured_passes,
                  "Measured requests, in multiples of the live data")
       ->check(CLI::Range(0.0, 1000.0));
-  app.add_option("--cache", options.cache_bytes, "Memory for the index; 0 selects the default")
+  app.add_option("--cache", options.cache_bytes, "The cache of format 2; 0 selects the default")
       ->transform(as_size);
-  app.add_flag("--first-format", options.keeps_first_format, "Keep the whole index in memory");
+  app.add_flag("--second-format", options.migrates, "Keep the index on the device");
   app.add_flag("--sequential", options.is_sequential, "Overwrite and read the blocks in order");
   app.add_flag("--sequential-fill", options.fills_sequentially,
                "Fill in order, in writes of 64 KiB");

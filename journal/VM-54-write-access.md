@@ -42,8 +42,8 @@ gets exactly that rank before its first request, whatever its process. This can 
 - `WriteAccess.NoOrderOfRestartsTransfersAndReconnectionsChangesIt` searches the histories of three processes and nine kinds of steps until it finds no new state (8,405 states), against a model without restarts.
 - `tests/e2e/test_write_access.py` runs 8 sequences of stops, crashes, and paused or killed holders on real processes, each with 8 disks: both protocols for either connection, and the newer write before or after the first restart.
   All 8 fail with 0.2.1.
-- The history recorder, 60 s per run on a busy machine, found no violation at seeds 901 (restore), 904 (shared) and 5103 with the final rules, before the holder kept NBD connections.
-  Of four runs of the profile `hosts` (seeds 7301 to 7304; only the last with the final rules), three had one violation: 96 or 192 bytes per server that a purge had not freed. That is not traced.
+- The history recorder, 60 s per run on a busy machine, found no violation at 9c648c4: seeds 901 (restore), 904 (shared), 5103, and 7302 to 7304 (hosts).
+  Those three had shown unfreed space before, until a71a279 corrected that check.
 
 ## Cost and limits
 

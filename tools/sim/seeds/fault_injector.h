@@ -138,7 +138,9 @@ class FaultInjector {
   bool damage_last_commit();
   bool make_page_unreadable();
   bool make_index_unreadable(ServerNode& server);
-  void allow_index_exits(ServerNode& server);
+  /// Does nothing if the parity must replace the `page_count` adjacent pages that become
+  /// unreadable.
+  void allow_index_exits(ServerNode& server, uint64_t page_count);
   /// Acts as the service manager, for the exits after the first `error_count`.
   void restart_after_index_exit(ServerNode& server, size_t error_count);
   bool fail_reads();

@@ -59,6 +59,9 @@ The whole suite and a search for tests that cut a server off from etcd found thr
 With hosts that open connections on demand, FAIL-26's test failed again at one of six seeds: the rack with fewer hosts stayed. Idle hosts seem to need over 2 s to find a forwarded route past lost large packets (not traced further).
 A server with a lossy link and a missing host now settles after 4 s, the time that 0.2.1 allowed for the same counts. So one constant was not enough.
 
+On processes, 18 of 20 scripts of earlier network faults held, and one had an outdated set-up. FAIL-17 had returned: a machine that accepts no connection still sends heartbeats, and reports only after 3.5 s.
+The planner assumed that it reached every host, and the healthy machine evicted itself. The simulator had no test of that fault. A server without a report now counts only if the hosts reach it.
+
 `LinkMatrices` runs the planner to its fixed point for all 729 states of the six links between four machines (working, silent, lossy), with every consistent set of machines that hosts do not reach,
 with one and two servers per machine, and with either end's committer first. It converges, never serves fewer groups than before, and serves all whenever a clique has a copy of each.
 

@@ -102,7 +102,8 @@ class OutcomeSelector {
   }
 
  private:
-  /// A server that has not surveyed its hosts counts as reaching as many as any other.
+  /// A server that has not surveyed its hosts counts as reaching as many as any other, unless most
+  /// hosts have told a neighbor that they have no route to it.
   void count_hosts() {
     bool has_hosts = false;
     for (ServerId server = 0; server < is_up_.size(); ++server) {
@@ -115,6 +116,13 @@ class OutcomeSelector {
       host_counts_[server] = is_absent_[server]                ? 0
                              : has_hosts && report.has_hosts() ? report.hosts().reached_count()
                                                                : max_host_count_;
+    }
+    for (const Link& link : links_) {
+      const ServerId server = link.get_neighbor();
+      if (!evidence_.get_report(server).has_hosts() && !evidence_.is_reached_by_hosts(server) &&
+          reaches_most_hosts(evidence_.get_report(link.reporter))) {
+        host_counts_[server] = 0;
+      }
     }
   }
 

@@ -11,6 +11,7 @@ delay      server-1 drops large packets during server-2's rejoin delay after fiv
 --control starts the fault of server-1 after server-2 has rejoined.
 """
 
+import json
 import signal
 import sys
 import time
@@ -25,6 +26,10 @@ STALL_BOUND_SECONDS = 10
 def wait_for_servers(cluster, up_count):
     if not wait_until(lambda: cluster.get_status()["servers_up"] == up_count, 90):
         raise SetupError(f"servers_up is not {up_count} after 90 s")
+
+
+def is_up(cluster, name):
+    return json.loads(cluster.run_cli("server", "show", name, "--json"))["state"] == "up"
 
 
 def create_rules(cluster, case):
@@ -50,8 +55,11 @@ def main(directory):
             cluster.set_rules(rules)
             time.sleep(6)
         cluster.signal_node("server-2", signal.SIGCONT)
-    if is_control or case != "delay":
+    if is_control:
         wait_for_servers(cluster, 3)
+    # server-1 may be evicted in the map that admits server-2.
+    elif case != "delay" and not wait_until(lambda: is_up(cluster, "server-2"), 90):
+        raise SetupError("server-2 is not up after 90 s")
     cluster.set_rules(rules)
     probe = LatencyProbe(uri, interval=0.03)
     time.sleep(FAULT_SECONDS)

@@ -174,6 +174,23 @@ TEST(MembershipPlanner, BothSidesOfAPartitionKeepTheOneWithMoreHosts) {
   }
 }
 
+// The other machine reports only 3.5 s after the last heartbeat that it has received.
+TEST(MembershipPlanner, HostsTellAMachineThatAcceptsNoConnectionFromOneThatOpensNone) {
+  for (const bool is_reached_by_hosts : {false, true}) {
+    PlannerPool pool({0, 0, 1, 1});
+    for (const ServerId reporter : {2, 3}) {
+      for (const ServerId neighbor : {0, 1}) {
+        pb::BrokenLink& link = pool.break_link(reporter, neighbor);
+        link.set_sends_heartbeats(true);
+        link.set_is_reached_by_hosts(is_reached_by_hosts);
+      }
+      pool.set_host_counts(reporter, 2, 2);
+    }
+    const ServerId first = is_reached_by_hosts ? 2 : 0;
+    EXPECT_THAT(list_servers(pool.plan_change(true).evictions), ElementsAre(first, first + 1));
+  }
+}
+
 TEST(MembershipPlanner, AMachineOnStandbyJoinsBeforeAGroupHasBothMembersOnOneMachine) {
   PlannerPool pool({0, 0, 1, 1, 2, 2});
   pool.apply_change({.evictions = {{0}, {1}}});

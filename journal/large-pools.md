@@ -36,6 +36,9 @@ about 20 KB per message at 192 servers, and was left out. A server may compute t
 Links gave up a TLS handshake after 2 s, and a neighbor that had just joined had 1.7 s to answer. A probe whose connection was still in its handshake counted as a lost large packet.
 A link now keeps a handshake that advances, a first one may take 6 s, and only a probe on an established connection starts the search for a lossy link.
 
+At first a new pool's handshakes could take 20 s. A frozen process looks like a slow handshake, so seed 31400076, which pauses a server just after its first join, stalled a disk for 21 s.
+The measurements below are from before that limit fell to 6 s.
+
 ## Measurements
 
 `flowdisk cluster up` with 192 servers, 16 failure domains and 40 hosts, and then `scenarios/large-pool.toml`, which freezes the committer's domain. 32 virtual cores, `TMPDIR=/dev/shm`, 3,072 groups.

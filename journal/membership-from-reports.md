@@ -61,6 +61,8 @@ A server with a lossy link and a missing host now settles after 4 s, the time th
 
 On processes, 18 of 20 scripts of earlier network faults held, and one had an outdated set-up. FAIL-17 had returned: a machine that accepts no connection still sends heartbeats, and reports only after 3.5 s.
 The planner assumed that it reached every host, and the healthy machine evicted itself. The simulator had no test of that fault. A server without a report now counts only if the hosts reach it.
+That machine's two servers then rejoined in turn, and stalled I/O for 14 s. An evicted server that no group needs now reports a one-way link too, and so stays out.
+That exposed a wrong decision: a last copy that could not open connections evicted two healthy servers just before they reported it, because it could serve reads alone. It now waits 4 s for a neighbor that it hears.
 
 `LinkMatrices` runs the planner to its fixed point for all 729 states of the six links between four machines (working, silent, lossy), with every consistent set of machines that hosts do not reach,
 with one and two servers per machine, and with either end's committer first. It converges, never serves fewer groups than before, and serves all whenever a clique has a copy of each.

@@ -2,6 +2,7 @@
 // groups.
 #include <gmock/gmock.h>
 
+#include "protocol/peer.pb.h"
 #include "sim/cluster/cluster.h"
 
 namespace flowdisk::sim {
@@ -87,6 +88,23 @@ TEST_P(FaultAfterEviction, ThreeMachinesThatCrashInTurnLeaveEveryGroupOnTwoOfThe
     }
   }
   expect_service();
+}
+
+TEST_P(FaultAfterEviction, AServerThatAcceptsNoConnectionStaysOut) {
+  start_cluster({.server_count = 4});
+  const ServerId faulty = GetParam() % 4;
+  cluster->get_server(faulty).frame_filter = [](const Identity& peer, const Frame& frame) {
+    pb::PeerMessage message;
+    const bool is_reply =
+        peer.role == Role::kManager ||
+        (frame.type == MessageType::kPeer && frame.parse(message) &&
+         (message.has_heartbeat_reply() ||
+          (message.has_probe() && message.connection_class() != pb::CLASS_PRIORITY)));
+    return is_reply ? kDeliverFrame : kDropFrame;
+  };
+  expect_service();
+  EXPECT_EQ(cluster->get_map().servers(faulty).eviction_count(), 1);
+  EXPECT_FALSE(cluster->get_map().servers(faulty).is_up());
 }
 
 INSTANTIATE_TEST_SUITE_P(, FaultAfterEviction, testing::Range<uint64_t>(0, 6));

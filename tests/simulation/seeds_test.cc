@@ -43,6 +43,8 @@ void check_seed_with_stall(std::string_view bug_id, uint64_t seed) {
   expect_unless_open_bug(bug_id, violations, testing::IsEmpty());
 }
 
+TEST(Seeds, PassWithAPauseJustAfterTheFirstJoin) { expect_seeds_pass(31400076, 1); }
+
 TEST(Seeds, PassWithAServerThatCannotConnect) { expect_seeds_pass(3001675, 1); }
 
 TEST(Seeds, PassWithASecondMerge) { check_seed_with_stall("FAIL-16", 730338); }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "placement/merge.h"
 #include "placement/partition.h"
 #include "server/membership/pool_evidence.h"
 
@@ -15,8 +16,9 @@ constexpr Duration kEchoTimeout = 1s;
 /// At the end of an outage of the whole network, the connections return in any order.
 constexpr Duration kReconnectionTime = 1500ms;
 /// A lost large packet shows on a host's second path only with the next request for an echo. The
-/// host then opens a forwarded route, and answers the request after that.
-constexpr Duration kRouteSettlingTime = 2 * kLinkSettlingTime;
+/// host then opens a forwarded route, and answers the request after that. A neighbor whose own
+/// connections work takes about as long to find a one-way link.
+constexpr Duration kLongSettlingTime = 2 * kLinkSettlingTime;
 
 bool has_lossy_link(const pb::MembershipReport& report) {
   return std::ranges::count(report.broken_links(), pb::BrokenLink::DROPS_LARGE_PACKETS,
@@ -72,7 +74,12 @@ void LinkObserver::observe_links(pb::MembershipReport& report) {
   }
   const bool awaits_routes =
       has_lossy_link(report) && report.hosts().reached_count() < report.hosts().connected_count();
-  const Duration settling_time = awaits_routes ? kRouteSettlingTime : kLinkSettlingTime;
+  const bool awaits_neighbor =
+      std::ranges::any_of(report.broken_links(), [](const pb::BrokenLink& link) {
+        return link.fault() == pb::BrokenLink::SILENT && link.sends_heartbeats();
+      });
+  const Duration settling_time =
+      awaits_routes || awaits_neighbor ? kLongSettlingTime : kLinkSettlingTime;
   report.set_is_settled(!report.broken_links().empty() &&
                         now >= std::max(settling_end_time_, break_time_ + settling_time));
   add_reconnected_servers(report);
@@ -91,6 +98,13 @@ std::optional<pb::BrokenLink::Fault> LinkObserver::find_fault(ServerId neighbor)
   if (!is_responsive &&
       (!is_up || are_partitioned(context_.maps.get_map(), context_.maps.get_own_id(), neighbor))) {
     return pb::BrokenLink::SILENT;
+  }
+  // An evicted server that accepts no connection would be evicted again. The fault may be the
+  // neighbor's, so a needed one joins anyway.
+  if (!is_up && context_.maps.has_joined() &&
+      monitor_.get_peer(neighbor).heartbeat_time < context_.loop.now() - kMaxFailureTimeout &&
+      !is_needed_by_a_group(context_.maps.get_map(), context_.maps.get_own_id())) {
+    return pb::BrokenLink::ONE_WAY;
   }
   return prober_.drops_large_packets(neighbor) ? std::optional(pb::BrokenLink::DROPS_LARGE_PACKETS)
                                                : std::nullopt;

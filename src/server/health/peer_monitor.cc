@@ -267,12 +267,10 @@ void PeerMonitor::handle_map() {
     const Duration timeout = entry.store_id() == 0 ? kFirstStartTimeout
                              : has_just_joined     ? kMaxFailureTimeout
                                                    : kStartTimeout;
-    const Time connection_deadline =
-        std::max(peer.connection_deadline, context_.loop.now() + std::max(timeout, kStartTimeout));
     if (peer.reply.incarnation() != entry.incarnation()) {
       peer = {};
     }
-    peer.connection_deadline = connection_deadline;
+    peer.connection_deadline = context_.loop.now() + kStartTimeout;
     peer.process = process;
     peer.is_neighbor = is_neighbor;
     peer.has_exited = false;

@@ -2,6 +2,7 @@
 #include <filesystem>
 
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -81,6 +82,26 @@ TEST(VhostUser, LimitHoldsForAGuestThatPauses) {
   }
   cluster.run_for(7s);
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
+TEST(VhostUser, LimitHoldsAfterAReadOfSeveralParts) {
+  // One window's budget is 78 MiB, so the exception for a larger request does not apply.
+  constexpr uint64_t kLimit = 2000;
+  // Returns the units per second in the 5 s window that begins with the read's completion.
+  const auto measure_rate_after_read = [](uint64_t read_bytes) {
+    SimCluster cluster;
+    SimDisk& disk = add_vhost_disk(cluster, {.size_bytes = read_bytes, .limit = kLimit});
+    EXPECT_TRUE(disk.get_client().execute_request(check::RequestType::kRead, {0, read_bytes}, 20s));
+    const double start_seconds = cluster.get_seconds() - 0.1;
+    disk.start_workload({.queue_depth = 8, .write_share = 0, .sizes = {{64 * kKiB}}});
+    cluster.run_for(5s);
+    const double rate = disk.measure_period({start_seconds, start_seconds + 5}).units_per_second;
+    EXPECT_GT(rate, 0.9 * kLimit) << "read_bytes=" << read_bytes;
+    return rate;
+  };
+  EXPECT_LE(measure_rate_after_read(kMaxRequestBytes), kLimit);
+  expect_unless_open_bug("LIMIT-19", measure_rate_after_read(2 * kMaxRequestBytes),
+                         testing::Le(kLimit));
 }
 
 TEST(VhostUser, SuspendingALimitedGuestTakesASecondAndKeepsTheLimit) {

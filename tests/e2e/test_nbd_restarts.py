@@ -339,6 +339,19 @@ def test_detached_disk_closes_its_held_connection(pool):
         assert client.socket.recv(1) == b""
 
 
+def test_connection_waits_for_an_agent_that_has_lost_its_state(pool):
+    _, path = create_disk(pool)
+    with RawNbdClient(path) as client:
+        client.write_data(0, b"1" * SECTOR_BYTES)
+        pool.control("kill", "host-0", "manager-0")
+        (pool.get_state_directory("host-0") / "host.state").unlink()
+        pool.control("start", "host-0")
+        is_closed = bool(select.select([client.socket], [], [], 3)[0])
+        pool.control("start", "manager-0")
+        assert not is_closed
+        assert client.read_data(0, SECTOR_BYTES) == b"1" * SECTOR_BYTES
+
+
 def test_agent_is_upgraded_and_rolled_back_under_load(start_cluster):
     cluster = start_cluster(RELEASED_PROGRAM, **POOL_OPTIONS)
     uri = cluster.create_attached_disk("vm")

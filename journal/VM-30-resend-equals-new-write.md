@@ -44,6 +44,8 @@ The allocator takes the lowest free extent, so a steady load causes no page faul
 - **The agent's own closes** had the same anomaly without any restart. It evicts a paused client whose replies hold memory or a part of the limit, and discarded the replies
   to its writes. It now keeps a writer that has an unconfirmed write. The price: that connection's memory, up to 64 MiB, leaves the disk's budget so that readers continue, and its queued replies cannot be recalled, like
   those in a ring. Holding them back and passing them through the limiter again would avoid the second; it is not built.
+- The load test first required that a read returns no later write of its connection. At 400 kills it failed. With a trace, each mismatch that we looked at, in three runs of 250 kills, followed `repeat_read`:
+  a write had overtaken a read that no server could answer just after the start, which `docs/vms.md` allows. The test now requires exactly the versions that were acknowledged before the read's reply.
 - A zeroed file is not a default-constructed checkpoint. The first version expected client flags of 0 bytes.
 - The first version gave each piece of a reply to the connection, whose queue copies those of up to 512 B. Small unread replies then existed twice, and the agent grew by 571 MiB
   against a bound of 416 (`unread_replies_exceed_memory_bound.py`). The connection now gets one slice of the file per reply.
@@ -75,3 +77,13 @@ receive a large payload directly into its extent.
 | `test_libvirt_nbd.py` | a guest that cannot reconnect |
 | `nbd_restart_test.cc`, odd seeds from 30,000,000 on | the whole cluster, with transfers that come after new connections |
 | `reader_sees_resent_write_twice.py`, `resend_equals_new_write.py` | the original histories. Their clients now resend only after a close, as real ones do. Both still fail at 004b6fa, and `--kill-holder` shows what remains. |
+
+The history recorder, 60 s per run on a busy machine, with both protocols:
+
+| Programs | Seeds | Result |
+| --- | --- | --- |
+| fc0b91b | 7301 to 7310, mostly faults of agents | No wrong answer. Four runs kept 96 or 192 bytes too many on all servers but the wiped one: `disk recover` dropped the migration epoch (RESTORE-41). |
+| with that fixed | those four again | 96 bytes on every server: the check lacked the new entry of the revocations' sequence number. |
+| with the check corrected | those four; 7311 to 7314, which also kill holders; 901 and 904 | no violation |
+
+No run showed MOVE-26, in which a repeated write replaced that of an aborted migration's destination. A review found it. Surviving connections had made it reachable without any resend.

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import operator
 import os
 import random
 import select
@@ -133,8 +134,10 @@ def test_partial_reply_keeps_its_data_after_a_later_write(pool):
 class OrderedWorkload:
     """One connection pipelines overlapping reads and writes, and another one reads.
 
-    Each write fills its sectors with the next version. Overlapping requests of a connection run in
-    arrival order, so the writer's reads have one valid result, and no sector's version decreases.
+    Each write fills its sectors with the next version. The writes of a connection run in arrival
+    order, so no sector's version decreases. The writer's read follows the replies to its earlier
+    writes, and to a later one that has overtaken it while no server could answer (docs/vms.md).
+    Either way it must return exactly the acknowledged versions.
     """
 
     SECTOR_COUNT = 2048
@@ -182,7 +185,8 @@ class OrderedWorkload:
             command, sectors, versions = self.requests.pop(self.writer.receive_cookie())
             if command == READ:
                 data = self.writer.receive_bytes(len(versions) * SECTOR_BYTES)
-                assert self.decode_versions(data) == versions
+                assert self.decode_versions(data) == self.acknowledged[sectors]
+                assert all(map(operator.le, versions, self.acknowledged[sectors]))
             elif command == WRITE:
                 assert max(self.acknowledged[sectors]) < versions[0]
                 self.acknowledged[sectors] = versions

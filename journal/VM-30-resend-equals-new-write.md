@@ -46,6 +46,7 @@ The allocator takes the lowest free extent, so a steady load causes no page faul
   those in a ring. Holding them back and passing them through the limiter again would avoid the second; it is not built.
 - The load test first required that a read returns no later write of its connection. At 400 kills it failed. With a trace, each mismatch that we looked at, in three runs of 250 kills, followed `repeat_read`:
   a write had overtaken a read that no server could answer just after the start, which `docs/vms.md` allows. The test now requires exactly the versions that were acknowledged before the read's reply.
+  That failed in two of three runs of 400 kills, and this time the agent was wrong: it repeated an overtaken read before its write, which had taken effect, so the client saw a write without a reply ([VM-26](VM-26-reordered-resends.md)). The slot now records the stall, and seven runs of 400 kills passed.
 - A zeroed file is not a default-constructed checkpoint. The first version expected client flags of 0 bytes.
 - The first version gave each piece of a reply to the connection, whose queue copies those of up to 512 B. Small unread replies then existed twice, and the agent grew by 571 MiB
   against a bound of 416 (`unread_replies_exceed_memory_bound.py`). The connection now gets one slice of the file per reply.

@@ -292,6 +292,12 @@ void Client::resume() {
   }
 }
 
+void Client::store_stall(const frontend::Request& read) {
+  if (log_) {
+    log_->record_stall(read.tag);
+  }
+}
+
 void Client::handle_data(ByteSpan bytes) {
   consume(bytes);
   if (connection_ && state_ == State::kAdmission) {

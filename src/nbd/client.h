@@ -77,6 +77,7 @@ class Client final : public frontend::Client, private ConnectionHandler {
  private:
   enum class State { kHeader, kAdmission, kPayload, kDisconnecting };
 
+  void store_stall(const frontend::Request& read) override;
   void handle_data(ByteSpan bytes) override;
   void handle_drained() override;
   void handle_closed(const Error& error) override;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 
 #include "base/byte_prefix.h"
 #include "frontend/memory_budget.h"
@@ -42,6 +43,8 @@ struct InflightLog::Slot {
   RequestHeader header;
   /// In the payload region, or `kNoPayload`.
   uint64_t payload_offset;
+  /// 1 after `record_stall`.
+  uint64_t is_stalled;
 };
 
 struct InflightLog::Layout {
@@ -60,7 +63,7 @@ struct InflightLog::Layout {
 };
 
 uint64_t InflightLog::get_memory_bytes() {
-  static_assert(sizeof(Checkpoint) == 48 && sizeof(Slot) == 48 && sizeof(Layout) == 117'144,
+  static_assert(sizeof(Checkpoint) == 48 && sizeof(Slot) == 56 && sizeof(Layout) == 125'336,
                 "the layout has changed, so change kFormat");
   return kLayoutBytes + kPayloadRegionBytes + kOutputRegionBytes;
 }
@@ -139,7 +142,9 @@ Result<> InflightLog::restore_requests(InheritedState& inherited) {
     }
   }
   std::ranges::sort(inherited.requests, {}, [this](const LoggedRequest& request) {
-    return layout_.slots[request.slot].header_end;
+    const Slot& slot = layout_.slots[request.slot];
+    return std::tuple(request.received_bytes < count_payload_bytes(request.header), slot.is_stalled,
+                      slot.header_end);
   });
   return {};
 }
@@ -260,6 +265,7 @@ std::optional<LoggedRequest> InflightLog::add_request(const RequestHeader& heade
   free_slots_.pop_back();
   Slot& slot = layout_.slots[index];
   slot.header = header;
+  slot.is_stalled = 0;
   slot.payload_offset = payload.empty() ? kNoPayload : payload_allocator_->get_offset(payload);
   store_in_order(slot.header_end, checkpoint_.input_end += kRequestHeaderBytes);
   commit_checkpoint();
@@ -284,6 +290,8 @@ void InflightLog::record_reply(uint32_t slot, ReplyCost cost) {
   payloads_[slot] = {};
   free_slots_.push_back(slot);
 }
+
+void InflightLog::record_stall(uint32_t slot) { store_in_order(layout_.slots[slot].is_stalled, 1); }
 
 void InflightLog::record_disconnect() {
   checkpoint_.phase = Phase::kDisconnecting;

@@ -40,7 +40,7 @@ struct InheritedState {
   Phase phase = Phase::kNew;
   HandshakeProgress handshake;
   frontend::ConnectionRank rank;
-  /// In arrival order.
+  /// In arrival order, except that stalled reads follow the other complete requests.
   std::vector<LoggedRequest> requests;
   /// Taken from the socket, and not recorded as processed.
   std::vector<std::byte> input;
@@ -75,6 +75,8 @@ class InflightLog {
   void record_payload(size_t input_bytes);
   /// The appended output is the reply to the request in `slot`.
   void record_reply(uint32_t slot, ReplyCost cost);
+  /// Later writes may overtake the read in `slot`.
+  void record_stall(uint32_t slot);
   void record_disconnect();
   uint64_t get_cookie(uint32_t slot) const;
 

@@ -10,6 +10,7 @@
 
 #include "nbd/export.h"
 #include "sim/runtime/process.h"
+#include "sim/runtime/stream_retention.h"
 #include "sim/runtime/write_access_store.h"
 
 namespace flowdisk::nbd {
@@ -183,6 +184,31 @@ std::string finish_connection(int file) {
   Agent(memory).serve_connection();
   const SocketState& socket = memory->get_socket();
   return {reinterpret_cast<const char*>(socket.output.data()), socket.sent_bytes};
+}
+
+TEST(InflightLog, AStalledReadIsRepeatedAfterTheWritesThatMayHaveOvertakenIt) {
+  sim::Simulation simulation;
+  sim::SimProcess process(simulation);
+  const auto memory = std::make_shared<sim::SimRetainedMemory>(InflightLog::get_memory_bytes());
+  memory->record_receive(Buffer::allocate_zeroed(4 * kRequestHeaderBytes + kSectorBytes));
+  InheritedState inherited;
+  auto log = *InflightLog::open_log(process, memory, inherited);
+  log->record_handshake(0, {}, Phase::kTransmission);
+  const ByteRange range{0, kSectorBytes};
+  log->record_stall(log->add_request({Command::kRead, 0, 1, range}, 0)->slot);
+  log->add_request({Command::kWrite, 0, 2, range}, kSectorBytes);
+  log->record_payload(kSectorBytes);
+  log->add_request({Command::kRead, 0, 3, range}, 0);
+  // Its payload has not arrived.
+  log->add_request({Command::kWrite, 0, 4, range}, kSectorBytes);
+  log.reset();
+  ASSERT_TRUE(InflightLog::open_log(process, memory, inherited));
+  std::vector<uint64_t> cookies;
+  cookies.reserve(inherited.requests.size());
+  for (const LoggedRequest& request : inherited.requests) {
+    cookies.push_back(request.header.cookie);
+  }
+  EXPECT_THAT(cookies, testing::ElementsAre(2, 3, 1, 4));
 }
 
 TEST(InflightLog, ThePeerGetsTheSameBytesAfterACrashAtAnyInstruction) {

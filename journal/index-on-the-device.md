@@ -83,3 +83,17 @@ Searching the encoded page would make a miss cheaper still, and would nearly dou
 - Recovery reads the first page of every segment: 114,000 reads on 7.68 TB.
 - The scrub reads the forward leaves, but no parity page, and the reverse tree only as merges do.
 - The oldest run has no filters, so each ancestor of a clone costs a cold read a leaf.
+
+## On the store of 0.2.1
+
+Format 2 predates several invariants of that release. `index-pins.md` has the server's side.
+
+| Invariant | Now |
+| --- | --- |
+| No write before the join | A page is read from its parity, and rewritten only by a read after the join. A salvage first makes the store outdated, also for the reverse tree, whose damage loses nothing. It therefore waits while the store is a last copy. |
+| A slow media error is remembered | The runs are read and written through the same `SlowErrorCache` as the blocks. |
+| Tombstones are counted | The manifest has their count for each layer. |
+| The memory limit bounds the usage | The cache takes at most 25% of the limit, and the checkpoint interval keeps the memtables near 15%. The partitions and resident entries may take 30%, and count as used space. The fences and a migration's frozen memtable are not charged. |
+
+`docs/store-index.md` has the memory and the recovery for 1 and 10 million extents. A random fill of 100 million had not ended after 49 minutes on one core, and was stopped.
+`decode_node` and `find_first_child` led its profile, with 16% and 11%: beyond the cache, even the first write of a sector reads a leaf of the oldest run, which has no filter.

@@ -78,6 +78,19 @@ Independent tests (model-labelled) showed all but FAIL-26 on processes, where ea
 | [FAIL-26](FAIL-26-rack-with-most-hosts.md): a rack with most hosts evicts one with all | The first report won. | The counts are compared. | `Partition.ARackThatExchangesLargePacketsWithMostHosts*` |
 | FAIL-27: a substitute on the same machine, for milliseconds, prevents a later merge | The eviction and the other machine's join were two maps. | They are one. | `FaultAfterEviction.ThreeMachines*` |
 
+## Cost
+
+The longest stall in `SlowFailover`, one simulated run each, with and without a manager. Other changes since 004b6fa are included, and heartbeat phases move a figure by up to 0.25 s. `scenarios/faults/` was not compared on processes.
+
+| Fault | 004b6fa | With the planner |
+| --- | --- | --- |
+| crash, restart or failed sync | 0.04 to 0.05 s | 0.04 to 0.06 s |
+| power loss, pause or partition | 1.10 to 1.35 s | 1.18 to 1.36 s |
+| stuck device | 1.41 and 1.79 s | 1.60 and 1.82 s |
+| device 100 times slower | 2.07 and 1.94 s | 1.82 and 2.06 s |
+
+On processes, a rack that drops large packets stalled I/O for 5.4 and 6.5 s. The code grew, against the estimate of 700 lines for 1,300: the tree, the relays and the neighbors are new.
+
 ## The upgrade
 
 None of the old rules had to stay. A server of 0.2.1 needs only heartbeats from everybody, with `suspects`, `device_problem` and `awaits_merges`, and then runs its own rules.

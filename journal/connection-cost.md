@@ -38,6 +38,57 @@ Three rules fed that overload. A route closed after 3 s without an answer, also 
 | their longest stall | over 19 s | under 10 s |
 | handshakes in 5 s while no server runs | 1,480 | at most 440 |
 
+## Results on processes
+
+These ran on an otherwise idle virtual machine with 32 cores and `TMPDIR=/dev/shm`. a3f550f also has other changes since 004b6fa, and each figure includes those of the next section.
+
+`benchmarks/fleet_start.py scenarios/local-fleet.toml`. 004b6fa ran only once, and converged that time; its launcher spreads the hosts' starts over several seconds.
+
+| Measure | 004b6fa | a3f550f, five runs |
+| --- | --- | --- |
+| until `cluster up` returns, s | 16.4 | 6.5, 4.4, 4.7, 4.8, 6.0 |
+| until 12,000 disks are attached and every host has written, s | 25.2 | 15.8, 12.8, 13.4, 13.9, 14.7 |
+| idle cores: all; hosts; servers | 3.03; 1.52; 1.11 | 1.54 to 1.64; 0.69 to 0.73; 0.43 to 0.47 |
+| from the start after a kill of all processes until every host has written, s | 15.6 | **10.4**, 8.6, 5.2, 6.6, 9.6 |
+
+The goal for the last row is 10 s. It checks 24 writes to one disk of each host. With the new routes alone, the idle pool took 1.55 and 1.58 cores, and the last row was 12.7 and 13.5 s.
+When all 400 hosts lost one network in the storm, reserved disks stalled for 0.46 s, and a backup for **2.8 s** (one run). Backups also wait 1.6 s after faults that do not concern them.
+That run had standby routes. A failover without them was not measured: 3,200 handshakes at 1.4 ms per end would take 9 s of CPU time.
+
+Sixteen scenarios of `scenarios/faults/` ran twice per build, alternately, eight at a time. That overloads the machine: both builds missed windows in nearly all of them, and exceeded up to five windows of a limit in
+some, which was not traced. The table has the longest stall of any disk and of reserved disks, in seconds. `saturation` and `rebuild-at-85-percent` did not run.
+
+| Scenario | 004b6fa | a3f550f |
+| --- | --- | --- |
+| `agent-restart` | 0.49 / 0.40, 0.55 / 0.46 | 0.42 / 0.33, 0.44 / 0.32 |
+| `double-failure` | 2.32 / 1.27, 1.86 / 0.82 | 1.88 / 0.86, 1.39 / 0.76 |
+| `failure-during-rebuild` | 1.69 / 1.18, 1.30 / 0.80 | 1.27 / 0.76, 1.80 / 0.75 |
+| `flapping-server` | 1.44 / 1.30, 1.44 / 1.27 | 1.12 / 1.11, 1.88 / 1.28 |
+| `forced-attach` | 6.75 / 2.94, 6.65 / 2.87 | 6.77 / 2.93, 6.79 / 2.96 |
+| `manager-failover` | 0.40 / 0.09, 0.30 / 0.09 | 0.43 / 0.08, 0.26 / 0.07 |
+| `path-loss` | 0.44 / 0.37, 0.41 / 0.41 | 0.38 / 0.38, 0.36 / 0.36 |
+| `pool-crash` | 0.97 / 0.86, 0.97 / 0.80 | **1.48 / 1.28**, 0.97 / 0.79 |
+| `redirect` | 0.70 / 0.45, 0.77 / 0.53 | 0.55 / 0.39, 0.64 / 0.48 |
+| `server-crash` | 0.83 / 0.08, 0.67 / 0.13 | 0.69 / 0.09, 0.91 / 0.09 |
+| `server-pause` | 1.43 / 1.17, 1.39 / 1.28 | 1.72 / 1.27, 1.39 / 1.10 |
+| `server-pause-no-manager` | 1.28 / 1.28, 1.71 / 1.15 | 1.55 / 1.24, 1.75 / 1.27 |
+| `stale-replica` | 0.75 / 0.17, 0.58 / 0.13 | 0.63 / 0.15, 0.81 / 0.12 |
+| `stuck-device` | 2.54 / 1.74, 2.15 / 1.65 | 1.82 / 1.55, 1.90 / 1.34 |
+| `triple-role` | 2.04 / 0.53, 2.29 / 0.52 | 1.83 / 0.46, 1.71 / **1.31** |
+| `wipe-each-server` | 0.96 / 0.19, 0.63 / 0.17 | **1.15** / 0.14, **1.06** / 0.13 |
+
+The bold stalls were not traced. In `pool-crash`, the ration of redirects is a suspect: a forwarder used to find a restarted server before the direct path's back-off ended.
+
+`SlowServerCase.MeetsEveryWindowAfterTenSeconds/cpu40` missed 336 windows with the new routes on the tree of e0e35cc. It passes with the old routes on that tree, with the new ones on an earlier tree,
+and after the later changes of the eviction. The cause was not traced.
+
+## The next bottleneck
+
+With the new routes, the whole of `local-fleet.toml` met **10.0 and 14.5%** of its windows, at 91.6 and 93.9% utilization and with stalls of at most 6.5 s. With devices of half the speed, and half the reserved disks,
+it met 99.95% at 97.3% (one run, with a shorter workload). The limit is CPU time per request: about 107,000 device units/s take 11 cores in the servers and 11 in the agents, or 210 us per unit.
+The kernel has over half of the busy samples, led by wake-ups, task switches and the copies into tmpfs. The servers' budgets then report a capacity of 102,000 of 120,000 units/s, and the pool is overcommitted.
+The worst disks are those whose hosts also run a backup. A host's 2,000 requests per second go to 16 servers, so they rarely share a system call. The 28 s run above, at a3f550f, met 96.9%.
+
 ## Other costs that the profiles showed
 
 **The key exchange.** A server spent 3.9, 4.5 and 4.4 ms on each handshake, although the operations of P-256 and X25519 add up to 0.5 ms. The test machine's OpenSSL configuration prefers

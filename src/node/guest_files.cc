@@ -1,8 +1,12 @@
 #include "node/guest_files.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <fstream>
 #include <iterator>
 
+#include "linux/file_descriptor.h"
 #include "node/process_link.h"
 
 namespace flowdisk {
@@ -30,13 +34,15 @@ void store_write_access(const std::string& socket_path, const std::string& conte
   }
   const Path temporary_path = path.native() + ".new";
   std::filesystem::remove(temporary_path, error);
-  std::ofstream file(temporary_path, std::ios::binary | std::ios::noreplace);
-  file << contents;
-  file.close();
-  if (file) {
+  // The contents name a client's command line.
+  const FileDescriptor file(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  const bool is_written =
+      write(file.get(), contents.data(), contents.size()) == std::ssize(contents);
+  if (is_written) {
     std::filesystem::rename(temporary_path, path, error);
   }
-  if (!file || error) {
+  if (!is_written || error) {
     std::filesystem::remove(temporary_path, error);
   }
 }

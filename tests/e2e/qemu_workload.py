@@ -31,6 +31,8 @@ class QemuWorkload(VerifiedWorkload):
     def __enter__(self):
         command = ["qemu-nbd", "--persistent", "--discard=unmap", f"--socket={self.relay_path}"]
         self.process = subprocess.Popen([*command, "--image-opts", self.image_options])
+        # qemu-nbd does not retry its first connection, so no fault may precede that.
+        wait_until(self.is_listening, "qemu-nbd listens")
         return super().__enter__()
 
     def __exit__(self, *error):
@@ -59,7 +61,6 @@ class QemuWorkload(VerifiedWorkload):
         return handle.aio_pwrite(buffer, offset), extent, None
 
     def issue_requests(self):
-        wait_until(self.is_listening, "qemu-nbd listens")
         with connect_nbd(self.uri) as handle:
             requests = {slot: self.start_request(handle, slot) for slot in range(QUEUE_DEPTH)}
             while requests:

@@ -84,6 +84,9 @@ def test_packaged_program_serves_a_disk_across_a_change_of_authority(deployment)
     sockets = sorted(filter(Path.is_socket, (deployment.root / "host-0").iterdir()))
     assert [path.suffix or path.name for path in sockets] == [".exports", ".sock", ".vblk"]
     assert {path.stat().st_mode & 0o777 for path in sockets} == {0o660}
+    files = sorted(set((deployment.root / "host-0").iterdir()) - set(sockets))
+    assert [path.suffix or path.name for path in files] == [".replay-log", ".writer"]
+    assert {path.stat().st_mode & 0o777 for path in files} == {0o600}
     device = (deployment.root / "state/server-1/device").stat()
     assert device.st_blocks * 512 >= device.st_size
 

@@ -8,6 +8,8 @@
 - **Test:** `WriteReplay.Survives*`, `ReplayHandover.*`, `ReplayLogTest.*`, and both variants of `rollback_outlasts_replay_log.py`.
 - **A regression on the way:** The in-doubt repair asks each member for a long range's holes. While one member's replay was pending, both questions went to the other, and a partial trim was
   undone by copying data: 1.07 s instead of 0.18 s in `ATrimThatReachedOneMemberDoesNotDelayARestart`. Such a request now waits for its member.
+- **Another (seed 31508357 at 28dd051):** A server answers a revoked session's request with "not open", and the host learns the cause by opening again. A refused replay did not do that, and held the
+  reads that would have, so they waited for good. It now reopens too. `WriteReplay.FindsOutThatItsSessionIsRevoked` is the test.
 
 ## Options
 

@@ -89,6 +89,7 @@ void Replicator::submit(Fragment fragment, bool is_repair) {
 std::vector<Fragment> Replicator::abandon_fragments() {
   // The watermark must never pass an abandoned write.
   next_sequence_ = get_watermark();
+  replayer_.stop_replays();
   std::vector<Fragment> fragments;
   for (TransferList* transfers : {&writes_, &reads_, &held_reads_}) {
     for (Transfer& transfer : *transfers) {

@@ -134,7 +134,8 @@ class Replicator {
   Epoch map_epoch_ = pool_.map->epoch();
   std::vector<uint32_t> group_write_counts_;
   std::vector<ServerUsage> servers_;
-  WriteReplayer replayer_{pool_, disk_, session_, [this] { start_waiting_reads(); }};
+  WriteReplayer replayer_{pool_, disk_, session_, [this] { start_waiting_reads(); },
+                          [this](ServerId server) { callbacks_.on_not_open(server); }};
   Timer expiry_timer_{pool_.loop, [this] { allocation_map_.clear(); }};
   Timer retry_timer_{pool_.loop, [this] { retry_transfers(); }};
 };

@@ -17,8 +17,13 @@ constexpr Duration kRetryDelay = 20ms;
 
 }  // namespace
 
-WriteReplayer::WriteReplayer(PoolView& pool, DiskId disk, Session session, Task on_answered)
-    : pool_(pool), disk_(disk), session_(session), on_answered_(std::move(on_answered)) {
+WriteReplayer::WriteReplayer(PoolView& pool, DiskId disk, Session session, Task on_answered,
+                             Callback<void(ServerId)> on_not_open)
+    : pool_(pool),
+      disk_(disk),
+      session_(session),
+      on_answered_(std::move(on_answered)),
+      on_not_open_(std::move(on_not_open)) {
   handle_map();
 }
 
@@ -95,6 +100,9 @@ void WriteReplayer::cancel_attempts(Replay& replay) {
 }
 
 void WriteReplayer::send_attempts() {
+  if (is_stopped_) {
+    return;
+  }
   for (auto& [group, replay] : replays_) {
     for (auto& [server, attempt] : replay.attempts) {
       if (attempt.call == 0 && replay.needs_answer(attempt) &&
@@ -136,6 +144,10 @@ void WriteReplayer::handle_reply(GroupId group, ServerId server, const pb::OpenR
     return on_answered_();
   }
   if (reply.status() != pb::OpenReply::OK) {
+    // The reads that would find a revoked session wait for this replay.
+    if (reply.map_epoch() == pool_.map->epoch() && !is_stopped_) {
+      on_not_open_(server);
+    }
     return retry_timer_.start_no_later_than(pool_.loop.now() + kRetryDelay);
   }
   // Sends the next batch, and the first one to the derived members.

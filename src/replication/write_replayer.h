@@ -12,13 +12,17 @@ namespace flowdisk {
 
 class WriteReplayer {
  public:
-  /// `on_answered` runs when `is_awaited` has become false for a server.
-  WriteReplayer(PoolView& pool, DiskId disk, Session session, Task on_answered);
+  /// `on_answered` runs when `is_awaited` has become false for a server, and `on_not_open` when a
+  /// server may not know the session.
+  WriteReplayer(PoolView& pool, DiskId disk, Session session, Task on_answered,
+                Callback<void(ServerId)> on_not_open);
   /// Returns the writes of the unfinished replays to the log, for the disk's next session.
   ~WriteReplayer();
 
   /// Follows `ReplayLog::handle_map`, and precedes the first request under that map.
   void handle_map();
+  /// Sends nothing more, because the session has lost the disk.
+  void stop_replays() { is_stopped_ = true; }
   /// Returns true while `server` may lack an acknowledged write of `group` without knowing it.
   bool is_awaited(GroupId group, ServerId server) const;
 
@@ -61,6 +65,8 @@ class WriteReplayer {
   const DiskId disk_;
   const Session session_;
   Task on_answered_;
+  Callback<void(ServerId)> on_not_open_;
+  bool is_stopped_ = false;
   std::map<GroupId, Replay> replays_;
   std::vector<LoggedWrite> later_writes_;
   Timer retry_timer_{pool_.loop, [this] { send_attempts(); }};

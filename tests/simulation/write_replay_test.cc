@@ -204,6 +204,29 @@ TEST_F(ReplayHandover, FollowsAForcedAttachmentIfTheOwnerAnswers) {
   expect_replay_by_next_owner();
 }
 
+TEST_F(WriteReplay, FindsOutThatItsSessionIsRevoked) {
+  ASSERT_TRUE(cluster.write_block());
+  SingleGroupCluster::delay_messages(
+      server, [](const Message& message) { return message.client.open_request().has_replay(); });
+  roll_back_without_partner();
+  cluster.disk.get_client().submit_request(kRead, kOtherBlock);
+  cluster.call_api("POST", "/v1/disks/disk-0/detach", {{"force", true}});
+  cluster.run_for(3s);
+  int open_count = 0;
+  int replay_count = 0;
+  SingleGroupCluster::delay_messages(server, [&](const Message& message) {
+    if (message.client.has_open_request()) {
+      ++(message.client.open_request().has_replay() ? replay_count : open_count);
+    }
+    return false;
+  });
+  cluster.get_network().reset_connections({"host-0", "server-1"});
+  cluster.run_for(5s);
+  server.frame_filter = nullptr;
+  EXPECT_EQ(open_count, 1);
+  EXPECT_LT(replay_count, 5);
+}
+
 TEST_F(WriteReplay, AWriteIntoAHoleDoesNotReadAsZeros) {
   ASSERT_TRUE(cluster.disk.write_range(kHole));
   roll_back_without_partner();

@@ -2,6 +2,7 @@
 
 - **Symptom:** `SixServers.NoTenantCanHaveAServerEvicted` fails at its own seed at 592870a. It failed at 2 of seeds 1 to 24, and at 1 of them without the larger
   reservation margin, which therefore only moved the fault to that seed.
+- **Test:** The margin is reverted, so that test passes again. `SlowTenantEviction` runs it at seeds 1 to 24, as an expected failure.
 - **Seen:** The evicted server has 0 to 2 requests per second, yet runs for 70% of the time, and its timers are overdue for 55%. Its probes take over 100 ms,
   and a late server with a low throughput counts as too slow. The test's CPUs have 0.2% of the normal speed.
 - **Likely cause, not confirmed:** The measurement sustains itself. `SpeedMeter`'s timer of 5 ms runs while timers are late for a quarter of the time, which its own cost

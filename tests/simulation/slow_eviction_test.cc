@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/peer.pb.h"
+#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -435,7 +436,7 @@ TEST_F(EvictionTest, KeepsEveryServerIfMostAreSlow) {
 }
 
 // A small write costs these CPUs five times as much per unit as the earlier large ones.
-TEST_F(SixServers, NoTenantCanHaveAServerEvicted) {
+void run_hot_disk_after_backup(SimCluster& cluster) {
   for (ServerNode* server : cluster.get_servers()) {
     cluster.get_simulation().set_cpu_options(
         server->get_name(), {.speed = 0.002, .send_call_cost = 2us, .kibibyte_cost = 50ns});
@@ -452,8 +453,24 @@ TEST_F(SixServers, NoTenantCanHaveAServerEvicted) {
                            .alignment = kSectorBytes});
   const check::Period period = cluster.run_period(20s);
   EXPECT_GT(hot_disk.measure_period(period).max_latency, 200ms);
+}
+
+TEST_F(SixServers, NoTenantCanHaveAServerEvicted) {
+  run_hot_disk_after_backup(cluster);
   EXPECT_THAT(evicted_servers, IsEmpty());
 }
+
+class SlowTenantEviction : public testing::WithParamInterface<uint64_t>, public EvictionTest {
+ protected:
+  SlowTenantEviction() : EvictionTest({.seed = GetParam(), .server_count = 6}) {}
+};
+
+TEST_P(SlowTenantEviction, EvictsNoIdleServer) {
+  run_hot_disk_after_backup(cluster);
+  expect_unless_open_bug("QOS-32", evicted_servers, IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, SlowTenantEviction, testing::Range<uint64_t>(1, 25));
 
 // The loops are saturated, and the machines lose 5 to 38% of their time in pauses of up to 50 ms.
 TEST_F(SixServers, KeepsBusyAndUnequalMachinesWhileTheWorkloadChangesSlow) {

@@ -256,10 +256,15 @@ constexpr ByteRange kTrimmedRange{0, 64 * kMiB};
 /// One stripe in each of 8 groups.
 constexpr uint64_t kStripeRowBytes = 8 * 64 * kKiB;
 
-/// Delays the requests with `operation` to servers 0 and 2 by `delay`.
+/// Delays the requests with `operation` to servers 0 and 2 by `delay`. It drops audits, which
+/// would overtake those requests and report them as lost.
 void delay_requests(SimCluster& cluster, Operation operation, Duration delay) {
   for (const int server : {0, 2}) {
     cluster.get_server(server).frame_filter = [=](const Identity&, const Frame& frame) {
+      if (pb::ClientMessage message;
+          frame.type == MessageType::kClient && frame.parse(message) && message.has_audit()) {
+        return kDropFrame;
+      }
       const auto request = frame.decode<IoRequest>();
       return frame.type == MessageType::kIoRequest && request->operation == operation
                  ? delay
@@ -317,6 +322,7 @@ TEST(RangeRequests, ReadsOfATrimInDoubtWaitForItsRepair) {
     EXPECT_TRUE(disk.read_range({kTrimmedRange.end(), kStripeRowBytes}));
     EXPECT_FALSE(disk.read_range({kTrimmedRange.offset, kStripeRowBytes}, 100ms));
     EXPECT_TRUE(disk.read_range(kTrimmedRange));
+    EXPECT_TRUE(std::ranges::all_of(cluster.get_map().servers(), &pb::ServerEntry::is_up));
     expect_intact_copies(cluster);
   }
 }

@@ -5,6 +5,7 @@ host-0, server-0 and server-1 reach each other, and no other node. The other thr
 those two. The command asks only the servers that are up, so it succeeds, while the two evicted
 servers keep acknowledging the writes to their common groups.
 
+--variant staggered cuts server-1 off 0.6 s later, so that it is evicted after server-0.
 --control leaves server-1 connected.
 """
 import pathlib
@@ -33,11 +34,12 @@ def find_common_stripe(pool, servers):
 
 
 def mark_connections(pool, rack, others):
-    """Gives each later connection between the two sets the conntrack mark 1.
+    """Gives each later connection between the two sets a conntrack mark: 2 for server-1, else 1.
 
     A filter on the sender's group would pass replies, and the packets of a closed socket."""
     rules = "".join(
-        f"meta skgid {pool.get_group_id(source)} tcp dport {port} ct mark set 1\n"
+        f"meta skgid {pool.get_group_id(source)} tcp dport {port} "
+        f"ct mark set {2 if 'server-1' in (source, target) and 'server-1' in rack else 1}\n"
         for sources, targets in ((rack, others), (others, rack))
         for source in sources
         for target in targets
@@ -64,7 +66,10 @@ def reproduce(pool, options):
         handle.pwrite(create_sector(index), index * STRIPE_BYTES)
     offset = find_common_stripe(pool, ["server-0", "server-1"]) * STRIPE_BYTES
 
-    subprocess.run(["nft", "add rule inet rack out ct mark 1 drop"], check=True)
+    if options.variant == "staggered":
+        subprocess.run(["nft", "add rule inet rack out ct mark 1 drop"], check=True)
+        time.sleep(0.6)
+    subprocess.run(["nft", "add rule inet rack out ct mark != 0 drop"], check=True)
     wait_until(
         lambda: (pool.query_json("status") or {}).get("servers_up") == 6 - len(rack),
         60,
@@ -79,4 +84,4 @@ def reproduce(pool, options):
     return outcome == "ok", f"expected no acknowledged write after the command, got {outcome}"
 
 
-run_reproduction(__doc__, reproduce)
+run_reproduction(__doc__, reproduce, variant=["simultaneous", "staggered"])

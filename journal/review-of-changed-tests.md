@@ -224,13 +224,13 @@ Nothing in `audit` or `tools/check` changed, and `scenarios` only gained a file.
 | Check | Verdict | Why |
 | --- | --- | --- |
 | The store's unit tests (90d5f7f) | **Was weaker, restored** | They ran only in format 2, which no pool uses yet. Since 3ee057b they run in both. |
-| `CrashModelTest`, `store_fuzzer` | **Weaker** for format 1, in the number of runs | The checks are the same or stricter, but format 1 has 16 of the 40 seeds, 8 of which migrate, and half of the fuzzer's inputs. |
+| `CrashModelTest`, `store_fuzzer` | **Was weaker, restored**, but for the fuzzer | Format 1 had 16 of the 40 seeds until 2ac842e. It still has only half of the fuzzer's inputs. |
 | `AnErrorThatTakesSecondsIsRetriedOnlyAfterMinutes` (0a9ac90) | **Was weaker, restored** | It allowed four more device reads until 3ee057b. |
 | `FirstReconnectionOfAProcessContinuesItsWriter` (8cc4476) | **Was weaker**; an expected failure now | Its replacement no longer refused a process's second reconnection. That is VM-54 in the known issues. |
 | The reproductions of VM-3 and VM-26, and `record_history.py` | **Were weaker, restored** | Their text was unchanged, but the holder now keeps the connection, so no NBD client resent anything. `--kill-holder` and the profile `restarts` close it again. |
 | The reproductions of VM-30 | As strict while the holder runs | They resend only after a close. With `--kill-holder` one still fails, which the known issues say. |
-| `StaleStore.AnImageAtTheRecordedPosition*`, the excuse of rollbacks in `fault_excuses.cc` | Stricter | But the excuse that remains covers an agent's restart and a migration, which is [STALE-21](review-of-the-fixes-of-0.3.0.md). |
-| The excuse of exits after index damage in `media_faults.cc` (new) | **Wider than its reason** | It also covers one to four pages, which the parity must replace, and never ends. Only format 2 has that exit. |
+| `StaleStore.AnImageAtTheRecordedPosition*`, the excuse of rollbacks in `fault_excuses.cc` | Stricter | It still excuses every change of owner, although a release now passes the replay log on. Only `ReplayHandover.*` checks that. |
+| The excuse of exits after index damage in `media_faults.cc` (new) | **Was too wide, narrowed** | It covered one to four pages, which the parity must replace, until 28dd051. |
 | `roll_back_without_partner` | As strict, with another sequence | It pauses a host in 40% of its runs. Its random numbers change the later faults of each seed that has it. |
 | `SafetyRules` without replays; `ARollbackExcusesOnlyTheWritesSinceItsImage`; `ASecondProcessDoesNotOutdate*` | As strict | Each set-up keeps its fault reachable after a fix. The assertions are the same. |
 | 14 reproductions, `test_pool_with_shed_groups_*`, `AnEvictionByAnOlderReleaseIsCompleted`, `test_only_a_rollback_overrides_*`, `*_ends_with_its_boot`, the `etcd.crl` and 0.1.0 assertions | Rightly deleted | Each needs a running node or a rollback before 0.2.1. Stored data has `test_stored_pools.py`. |
@@ -241,6 +241,13 @@ Nothing in `audit` or `tools/check` changed, and `scenarios` only gained a file.
 | `restored_authority_keeps_revoked_key.py --unrecorded`, `test_older_directory_keeps_keys_*` | As strict | A refusal must write no key, and the revocation is checked afterwards. `--force` and new nodes keep the fault, as docs/security.md says. |
 | `StopReturnsSlowRequestsToTheRing`, `Requests.ThatAreInvalid*`, `WriteReplay.*`, `OutOfLineTest` | As strict, or stricter | The request above 32 MiB is valid now, and has its own tests. |
 | The simulator's keepalive and handshake timeout | As strict | The real sockets set the same timeouts. Most seeds still end the holder with its agent; ten in CI keep it. |
-| The recorder's check of freed space (43c2013) | As strict as at 004b6fa, but for orphans | It found RESTORE-41. The reviewer then added the one entry that GROW-3's fix stores. The size is still exact; nobody else has checked that change. |
-| The recorder's check of health, and its partitions | Changed by the reviewer; nobody else has checked it | Health may be `ok` while a server with a drain is down, as docs/monitoring.md says. `verify_checker.py` has three cases for that. A partition no longer passes a closed socket's packets. |
+| The recorder's check of freed space (43c2013) | As strict as at 004b6fa, but for orphans | It found RESTORE-41. The reviewer then added the one entry that GROW-3's fix stores. The size is still exact, as [a second review](review-of-the-recorder-checks.md) confirms. |
+| The recorder's check of health, and its partitions | Changed by the reviewer | Health may be `ok` while a drained server is down, as docs/monitoring.md says. [A second review](review-of-the-recorder-checks.md) found the first exemption too wide, so it now asks `server list`, as that review proposed. Only synthetic records have reached it, and nobody else has read it. A partition no longer passes a closed socket's packets. |
 | `scripts/test` | As strict | Twice as many end-to-end tests run at once, with the same timeouts. |
+| `EvictionChoice.*` (be3df59) | As strict for each choice; **weaker** for its delays | The cases moved to the planner. A flag replaces the times, so no unit test has the 2 s before an unshared suspicion counts. The delays of 2, 5 and 8 s went with the design. The simulation's bounds on stalls are unchanged. |
+| The tests of FAIL-24 to FAIL-27 and QOS-22 | Stricter | Expected failures became assertions. FAIL-24's set-up waits for the returning server, and no longer for all three. |
+| `SpeedComparison.*` | As strict | They follow the threshold from 50 to 85%, on both of its sides. |
+| The sockets of `test_packaged_program_serves_a_disk_*` | **Was weaker, restored** | It ignored other files, of which `.writer` had mode 0644. Since 8824d35 it requires 0600. |
+| `scenarios/faults/agent-restart.toml`, `pool-crash.toml` | As strict for the new behavior | They require no reconnection, and a stall. No scenario makes its clients reconnect any more. |
+| `OrderedWorkload` in `test_nbd_restarts.py` (new, then relaxed in 4ab5a94) | **Weaker**, for a documented reason | A later write may overtake any read, not only one that no server can answer. The data must still be exactly the acknowledged versions. |
+| `withhold_maps`, `ReachesASubstituteThatIsPromoted*`, `VoluntaryEviction`, `QemuWorkload`, `NoTenantCanHaveAServerEvicted` | As strict | Their set-ups follow the new messages and the one committer, or wait for a start. The last keeps its seed; 24 more are the expected failure QOS-32. |

@@ -281,6 +281,9 @@ def record_run(pool, directory, options):
                 idle_seconds=sum(int(row[4]) + int(row[5]) for row in rows) / 100 / len(rows),
             )
         )
+        status = statuses[-1]["status"]
+        if status and status["health"] == "ok" and status["servers_up"] < status["server_count"]:
+            statuses[-1]["servers"] = pool.query_json("server", "list", timeout=2)
         time.sleep(1)
 
     def verify_disks():

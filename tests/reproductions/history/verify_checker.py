@@ -214,17 +214,14 @@ def list_cases():
             statuses=[dict(start=10, end=11, status={**status, **fields})]
         )
     status = dict(health="ok", server_count=4, servers_up=3)
-    for expected, drained_server, drain_end in (
-        (None, "server-0", 12),
-        ("contradictory_status", "server-1", 12),
-        ("contradictory_status", "server-0", 9),
+    for expected, servers in (
+        (None, [("down", "drained")]),
+        ("contradictory_status", [("down", "draining")]),
+        ("contradictory_status", [("down", "active"), ("up", "drained")]),
     ):
-        yield f"server-0 down, {drained_server} drained until {drain_end}", expected, [first], dict(
-            statuses=[dict(start=10, end=11, status=status)],
-            intervals=[
-                dict(kind="drain", nodes=[drained_server], start=5, end=drain_end),
-                dict(kind="kill", nodes=["server-0"], start=9.5, end=12),
-            ],
+        entries = [dict(state=state, mode=mode) for state, mode in servers]
+        yield f"health ok with the servers {servers}", expected, [first], dict(
+            statuses=[dict(start=10, end=11, status=status, servers=entries)]
         )
     for mode, expected in (0o600, None), (0o640, "file_mode"):
         yield f"file mode {mode:o}", expected, [first], dict(modes=dict(key=mode))

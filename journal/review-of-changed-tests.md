@@ -218,8 +218,8 @@ The former check of QOS-15 fails with the code of e81b7e5: its three seeds give 
 
 ## Eighth review
 
-An independent review (model-labelled) of the changes from 004b6fa to ef160f6, by reading, and by running the reproductions that restart an agent under an NBD client.
-Nothing in `audit` or `tools/check` changed, and `scenarios` only gained a file.
+An independent review (model-labelled) of the changes from 004b6fa to 7f8cfc2, by reading, and by running the reproductions that restart an agent under an NBD client.
+Nothing in `audit` or `tools/check` changed.
 
 | Check | Verdict | Why |
 | --- | --- | --- |
@@ -251,3 +251,4 @@ Nothing in `audit` or `tools/check` changed, and `scenarios` only gained a file.
 | `scenarios/faults/agent-restart.toml`, `pool-crash.toml` | As strict for the new behavior | They require no reconnection, and a stall. No scenario makes its clients reconnect any more. |
 | `OrderedWorkload` in `test_nbd_restarts.py` (new, then relaxed in 4ab5a94) | **Weaker**, for a documented reason | A later write may overtake any read, not only one that no server can answer. The data must still be exactly the acknowledged versions. |
 | `withhold_maps`, `ReachesASubstituteThatIsPromoted*`, `VoluntaryEviction`, `QemuWorkload`, `NoTenantCanHaveAServerEvicted` | As strict | Their set-ups follow the new messages and the one committer, or wait for a start. The last keeps its seed; 24 more are the expected failure QOS-32. |
+| `delay_requests` in `range_request_test.cc` (7f8cfc2) | As strict | Its delay let an audit overtake a request on one connection, which TCP cannot do. It now drops audits. The delays and assertions stay, and no server may be evicted. |

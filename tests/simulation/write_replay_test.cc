@@ -9,12 +9,14 @@
 #include "protocol/channel.h"
 #include "protocol/session_codec.h"
 #include "server/requests/extent_merge.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
 namespace {
 
 using enum check::RequestType;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
@@ -169,6 +171,13 @@ class ReplayHandover : public WriteReplay {
     cluster.run_for(5s);
   }
 
+  void detach_disk() {
+    cluster.disk.get_client().close();
+    cluster.run_for(1s);
+    ASSERT_EQ(cluster.call_api("POST", "/v1/disks/disk-0/detach").status, 200);
+    cluster.run_for(1s);
+  }
+
   void expect_replay_by_next_owner() {
     roll_back_without_partner();
     EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
@@ -177,13 +186,23 @@ class ReplayHandover : public WriteReplay {
 };
 
 TEST_F(ReplayHandover, FollowsADetachment) {
-  cluster.disk.get_client().close();
-  cluster.run_for(1s);
-  ASSERT_EQ(cluster.call_api("POST", "/v1/disks/disk-0/detach").status, 200);
-  cluster.run_for(1s);
+  ASSERT_NO_FATAL_FAILURE(detach_disk());
   host.crash(CrashKind::kPowerLoss);
   ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
   expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayHandover, SurvivesALeaderChangeWhileTheDiskIsDetached) {
+  ASSERT_NO_FATAL_FAILURE(detach_disk());
+  cluster.find_leader()->restart();
+  cluster.run_for(10s);
+  ASSERT_NE(cluster.find_leader(), nullptr);
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
+  ASSERT_THAT(cluster.list_safety_violations(), IsEmpty());
+  cluster.read_block();
+  expect_unless_open_bug("STALE-22", cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST_F(ReplayHandover, FollowsAMigration) {
@@ -247,6 +266,53 @@ TEST_F(WriteReplay, AnOverwriteEndsTheWait) {
   ASSERT_TRUE(cluster.write_block());
   EXPECT_TRUE(cluster.read_block());
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+/// No server can answer a read of `kBlock`, so the read can only return the data of a later write.
+class OvertakenRead : public WriteReplay {
+ protected:
+  /// Restarts the agent while the write that overtook the read is stored and has no reply.
+  /// `reply_order` gets the types of both requests in the order of their replies.
+  void restart_agent_before_write_reply() {
+    ASSERT_TRUE(cluster.write_block());
+    roll_back_without_partner();
+    ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 5s));
+    DiskClient& client = cluster.disk.get_client();
+    client.submit_request(kRead, kBlock, [this](auto&&...) { reply_order.push_back(kRead); });
+    cluster.run_for(2s);
+    host.frame_filter = [](const Identity& /*peer*/, const Frame& frame) {
+      return frame.type == MessageType::kIoReply ? kDropFrame : kDeliverFrame;
+    };
+    client.submit_request(kWrite, kBlock, [this](auto&&...) { reply_order.push_back(kWrite); });
+    cluster.run_for(20ms);
+    ASSERT_THAT(reply_order, IsEmpty());
+    host.crash();
+    host.frame_filter = nullptr;
+    host.start();
+    ASSERT_TRUE(cluster.wait_until([&] { return reply_order.size() == 2; }));
+    expect_no_error();
+  }
+
+  std::vector<check::RequestType> reply_order;
+};
+
+TEST_F(OvertakenRead, CompletesAfterItsWriteOverNbd) {
+  // The next process of the agent has a socket holder.
+  cluster.get_network().get_options().retains_streams = true;
+  host.restart();
+  ASSERT_NO_FATAL_FAILURE(restart_agent_before_write_reply());
+  EXPECT_THAT(reply_order, ElementsAre(kWrite, kRead));
+}
+
+TEST_F(OvertakenRead, CompletesAfterItsWriteOverNbdWithoutASocketHolder) {
+  ASSERT_NO_FATAL_FAILURE(restart_agent_before_write_reply());
+  expect_unless_open_bug("VM-58", reply_order, ElementsAre(kWrite, kRead));
+}
+
+TEST_F(OvertakenRead, CompletesAfterItsWriteOverVhostUser) {
+  cluster.disk.use_vhost_user();
+  ASSERT_NO_FATAL_FAILURE(restart_agent_before_write_reply());
+  expect_unless_open_bug("VM-58", reply_order, ElementsAre(kWrite, kRead));
 }
 
 TEST_F(WriteReplay, OutlastsTheAgentAndTheAttachment) {

@@ -218,7 +218,7 @@ The former check of QOS-15 fails with the code of e81b7e5: its three seeds give 
 
 ## Eighth review
 
-An independent review (model-labelled) of the changes from 004b6fa to 7f8cfc2, by reading, and by running the reproductions that restart an agent under an NBD client.
+An independent review (model-labelled) of the changes from 004b6fa to 642fd70, by reading, and by running the reproductions that restart an agent under an NBD client.
 Nothing in `audit` or `tools/check` changed.
 
 | Check | Verdict | Why |

@@ -178,6 +178,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [FAIL-22 and FAIL-23: without most hosts, a rack's MTU fault evicted the wrong servers or none](FAIL-22-failed-hosts-and-large-echoes.md)
 - [FAIL-26: a rack that reaches most hosts evicts one that reaches all](FAIL-26-rack-with-most-hosts.md)
 - [FAIL-28: a merge waits for its arbiter, which waits for the merge](FAIL-28-arbiter-waits-for-its-merge.md)
+- [FAIL-29: two of four servers that dropped requests were not evicted](FAIL-29-half-of-the-pool-drops-requests.md)
 
 ### ROUTE: routes between hosts and servers
 

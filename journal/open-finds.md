@@ -42,8 +42,6 @@ None of these is traced.
 - Of 60,000 seeds at bb4a5cb, 20001224, 20002357, 20055507 and 20014971 had requests pending 10.1 to 13.4 s after healing. So does 12261881 since the fixes of FAIL-21 to FAIL-23.
 - With about 94% of the open space used and a load with trims, writes got `ENOSPC` once in an upgrade from 88abd4d and once in a rolling restart.
 - `config generate` with a manager's new address and `--reissue` of a server once found no leader, and asked for a repetition.
-- Since be3df59, two of four servers that share groups and both drop requests are not evicted, so groups with one healthy member wait too. Before, each side's proposal raced and both left in turn.
-  `RangeRequests.ReadsOfATrimInDoubtWaitForItsRepair` had injected that fault by accident: its delay of 500 ms let audits overtake the requests. Its filter now drops the audits, and it asserts that no server is evicted.
 - Seed 31206284 stalled a disk for 13.6 s in a catch-up at 0505b4d, after two losses of its state file. Seed 31505125 had requests pending 10.1 s after healing at 28dd051.
 - At e81b7e5, seeds 21000564 and 21040431 had requests pending 10.1 and 11.6 s after healing.
 - On overloaded cores, the original script of VM-15 once saw the agent grow by 465 MiB, against a bound of 416 MiB.

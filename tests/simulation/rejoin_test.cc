@@ -2,6 +2,7 @@
 // groups.
 #include <gmock/gmock.h>
 
+#include "placement/striping.h"
 #include "protocol/peer.pb.h"
 #include "sim/cluster/cluster.h"
 
@@ -108,6 +109,45 @@ TEST_P(FaultAfterEviction, AServerThatAcceptsNoConnectionStaysOut) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, FaultAfterEviction, testing::Range<uint64_t>(0, 6));
+
+/// The parameter is the seed.
+class TwoOfFourServersDropRequests : public testing::TestWithParam<uint64_t> {};
+
+// FAIL-29
+TEST_P(TwoOfFourServersDropRequests, GroupsWithOneHealthyMemberServeWithinTenSeconds) {
+  SimCluster cluster({.seed = GetParam(), .server_count = 4, .layout = {.group_count = 12}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = 2 * kMiB});
+  SimDisk& other_disk = cluster.add_disk({.size_bytes = 2 * kMiB});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  cluster.run_for(2s + GetParam() * 70ms);
+  const pb::ClusterMap map = cluster.get_map();
+  const pb::Group& shared_group = map.groups(static_cast<int>(GetParam()));
+  for (const ServerId server : shared_group.home_servers()) {
+    cluster.get_server(server).frame_filter = drop_io_request;
+  }
+  // This write reaches every group, so both servers report their fault at the same time.
+  other_disk.get_client().submit_request(check::RequestType::kWrite, {0, other_disk.get_size()});
+
+  const Striping striping(disk.get_id(), map.groups_size(), map.stripe_bytes());
+  const double start_seconds = cluster.get_seconds();
+  int tested_group_count = 0;
+  for (GroupId group = 0; std::cmp_less(group, map.groups_size()); ++group) {
+    const auto faulty_member_count = std::ranges::count_if(
+        map.groups(static_cast<int>(group)).home_servers(),
+        [&](ServerId server) { return is_home_server(shared_group, server); });
+    if (faulty_member_count == 1) {
+      const ByteRange range{striping.get_disk_offset(group, 0), kUnitBytes};
+      ASSERT_TRUE(disk.write_range(range, 60s)) << "group " << group;
+      ASSERT_TRUE(disk.read_range(range, 60s)) << "group " << group;
+      ++tested_group_count;
+    }
+  }
+  EXPECT_GT(tested_group_count, 0);
+  EXPECT_LT(cluster.get_seconds() - start_seconds, 10);
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, TwoOfFourServersDropRequests, testing::Range<uint64_t>(0, 6));
 
 }  // namespace
 }  // namespace flowdisk::sim

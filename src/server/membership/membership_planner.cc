@@ -27,6 +27,8 @@ bool can_serve_writes(const pb::ClusterMap& map, const pb::Group& group) {
 }
 
 /// A stall that most devices share is cured only if it lasts and the others have every group.
+/// Lasting faults without a stuck device need no such copies, because `evict_faulty_devices` checks
+/// the groups' availability for each of those evictions.
 bool can_judge_devices(const PoolEvidence& evidence, const std::vector<Eviction>& faulty_servers) {
   std::vector<bool> is_up;
   std::ranges::transform(evidence.get_map().servers(), std::back_inserter(is_up),
@@ -44,8 +46,13 @@ bool can_judge_devices(const PoolEvidence& evidence, const std::vector<Eviction>
     has_brief_stall |= report.device_fault().is_stuck() && !report.device_fault().is_lasting();
     balance += report.has_device_fault() ? weights[server] : -weights[server];
   }
+  const bool are_all_lasting_and_not_stuck =
+      std::ranges::all_of(faulty_servers, [&](const Eviction& eviction) {
+        const pb::DeviceFault& fault = evidence.get_report(eviction.server).device_fault();
+        return fault.is_lasting() && !fault.is_stuck();
+      });
   return has_punctual_device &&
-         (balance < 0 ||
+         (balance < 0 || are_all_lasting_and_not_stuck ||
           (!has_brief_stall && leaves_all_groups(evidence, faulty_servers, has_live_data)));
 }
 

@@ -1,12 +1,13 @@
 #include "manager/api/policy_input.h"
 
+#include "qos/allocator.h"
+
 namespace flowdisk {
 namespace {
 
 constexpr uint64_t kMaxIops = 1'000'000'000;
 constexpr uint64_t kMaxBandwidthBytes = kMaxIops * kUnitBytes;
 constexpr uint64_t kMaxWeight = 10'000;
-constexpr uint32_t kDefaultWeight = 100;
 
 }  // namespace
 

@@ -24,10 +24,11 @@ They precede the margin's rule for late jobs, which changed neither `pause` case
 - **Not measured:** a real device that is the bottleneck. Equal files on one busy machine had estimates from 74,000 to 187,000 units/s. A real device that
   recovers to just under 85% of both its peak and its peers stays out until its server restarts.
 
-## 2. The margin grows to 1.15 while the servers have room (reverted)
+## 2. The margin grows to 1.15 while the servers have room
 
-Commit 9b79894 has this change. With the membership planner it failed two tests, so it was reverted. `OverlapUnmetAgreement` at seed 42 had a window at 99.76% without an event,
-which is not traced. `NoTenantCanHaveAServerEvicted` met [QOS-32](QOS-32-idle-server-looks-late.md), which the revert hides at that seed and does not fix. The margin had no run on real processes.
+With the membership planner, the margin first failed two tests: a window at 99.76% without an event, and [QOS-32](QOS-32-idle-server-looks-late.md). Commit 44147e0 reverted it, and three
+other tests then failed, which pass at 7165d82 without the planner: `CompactionOfANearlyFullPool` (26 of 1,524 windows), `SpreadsOverCoordinators*` (a stall of 1.11 s) and `IsReportedAndEvicted/0` (a wrong cause).
+Reverting the other changes of this entry altered none of the three. The margin was therefore restored, and its two failures were traced instead. The margin had no run on real processes.
 
 | One process stops for 400 ms | Closed loops' windows met, % | Paced disks' | Greedy units/s | Lowest greedy disk, against the mean |
 | --- | --- | --- | --- | --- |

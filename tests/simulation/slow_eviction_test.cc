@@ -470,7 +470,7 @@ TEST_P(SlowTenantEviction, EvictsNoIdleServer) {
   expect_unless_open_bug("QOS-32", evicted_servers, IsEmpty());
 }
 
-INSTANTIATE_TEST_SUITE_P(, SlowTenantEviction, testing::Range<uint64_t>(1, 25));
+INSTANTIATE_TEST_SUITE_P(, SlowTenantEviction, testing::Range<uint64_t>(190, 214));
 
 // The loops are saturated, and the machines lose 5 to 38% of their time in pauses of up to 50 ms.
 TEST_F(SixServers, KeepsBusyAndUnequalMachinesWhileTheWorkloadChangesSlow) {

@@ -207,7 +207,9 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
                         : kConfirmationTime,
                     resource == kDeviceResource};
   }
-  if ((is_late(own, peers) || is_starved(own, peers)) &&
+  // Without requests, a late server's throughput is that of its probes, and says nothing.
+  const bool delays_requests = is_late(own, peers) && own.current().requests() > 0;
+  if ((delays_requests || is_starved(own, peers)) &&
       (has_low_throughput(own.current(), peers) || has_under_half_the_throughput(own, peers))) {
     const std::string_view resource = name_slow_resource(own, peers);
     return Slowness{

@@ -238,3 +238,13 @@ than the median server, or the host's delay is steady (a deviation below half of
 A starved server was blamed on the host's network because only the delay that the server itself reported counted as the server's. Its
 heartbeat's round trip can fit between two of its pauses: it reported 16 us while requests waited 20 ms. It now reports its loop's lag if
 that is longer, and the host gives it any delay beyond the median server's.
+
+## Random arrivals that lead the even spread
+
+Seed 42 of `OverlapUnmetAgreement` missed one window by 3 of 1,261 units without an event. A Poisson client's arrivals clustered early in a full period:
+the completions trailed them by about 112 ms, and the even spread gave 95 ms. Single requests took over 100 ms in the agent, but the detector saw only
+cumulative completions. If a request's measured latency in the period exceeds 100 ms, the estimate now adds two standard deviations of the binomial
+arrival count. It is a confidence bound, so a silent miss remains possible, and a disk with such a latency can get an event without a miss.
+
+Of seeds 100 to 159, which were not used for tuning, seed 145 had a silent miss before, and none fails now. Estimating the latest part of a continued period
+separately was a wrong guess: it gave 95 ms too. `DetectorAgreement` does not call `record_latency`, so it does not cover the bound.

@@ -61,6 +61,8 @@ class FlowMeter {
   void record_arrival(RequestCost cost, bool is_resent, Time now);
   void record_departure(Operation operation, RequestCost cost, bool is_success, Time now);
 
+  /// See `UnmetDetector::record_latency`.
+  void record_latency(Duration latency, Time now) { detector_.record_latency(latency, now); }
   /// See `UnmetDetector::set_hidden_depth`.
   void set_hidden_depth(uint64_t depth, Time now) { detector_.set_hidden_depth(depth, now); }
 

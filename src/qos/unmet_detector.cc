@@ -36,6 +36,8 @@ constexpr int kRefillLagFactor = 6;
 constexpr Duration kMaxEstimationDelay = 1s;
 /// Allows for the sockets' delay.
 constexpr Duration kEstimatedOverdueTolerance = kOverdueTolerance - kMaxRefillDelay;
+/// The confidence bound on the count of random arrivals, in standard deviations.
+constexpr double kArrivalDeviationCount = 2;
 /// The ratio of the idle pool's typical latency to its minimum.
 constexpr int kTypicalLatencyFactor = 2;
 /// The mean of this many latencies is within about a tenth of the true one.
@@ -146,6 +148,12 @@ void UnmetDetector::record_completion(RequestCost cost, Duration latency_allowan
     pending_requests_.pop_front();
   }
   history_.record_completion(cost, now);
+}
+
+void UnmetDetector::record_latency(Duration latency, Time now) {
+  if (latency > kOverdueTolerance) {
+    late_completion_time_ = now;
+  }
 }
 
 void UnmetDetector::set_hidden_depth(uint64_t depth, Time now) {
@@ -279,6 +287,7 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
                compute_reachable_rate(period.start, end_time));
   const double request_units = static_cast<double>(completed.units) /
                                (totals_.completed_count - period.start.completed_count);
+  const bool has_late_request = late_completion_time_ > period.start.time;
   double max_surplus = 0;
   for (Time time = std::chrono::ceil<CompletionHistory::Step>(period.start.time); time < end_time;
        time += CompletionHistory::Step(1)) {
@@ -286,7 +295,14 @@ void UnmetDetector::detect_client_wait(const FullPeriod& period, double demand, 
     const auto units = static_cast<int64_t>(history_.sum_before(time).units - period.arrived_units);
     const double surplus = units - rate * to_seconds(time - period.start.time);
     max_surplus = std::max(max_surplus, surplus);
-    const bool is_stream_late = units >= 0 && max_surplus - surplus - request_units >
+    // Random arrivals can lead an even spread: those up to the oldest incomplete request are
+    // binomial. The bound applies only if a measured latency has exceeded the tolerance.
+    const double fraction = std::clamp(units / (rate * to_seconds(length)), 0.0, 1.0);
+    const double lead_units =
+        has_late_request && units > 0
+            ? kArrivalDeviationCount * std::sqrt(units * request_units * (1 - fraction))
+            : 0;
+    const bool is_stream_late = units >= 0 && max_surplus - surplus + lead_units - request_units >
                                                   rate * to_seconds(kEstimatedOverdueTolerance);
     // All requests of a burst may have arrived at its start.
     const Duration age = time - period.start.time;

@@ -63,6 +63,8 @@ class UnmetDetector {
   void record_arrival(RequestCost cost, Duration unseen_time, Time now);
   /// `latency_allowance` is from `IdleLatencyEstimator`.
   void record_completion(RequestCost cost, Duration latency_allowance, Time now);
+  /// `latency` is that of one request that completes at `now`, from its own arrival in the agent.
+  void record_latency(Duration latency, Time now);
   /// The number of requests that the agent has read, and has not yet passed to `record_arrival`.
   void set_hidden_depth(uint64_t depth, Time now);
   /// Returns true while the completions trail the dedicated device's by over the tolerance.
@@ -177,6 +179,8 @@ class UnmetDetector {
   /// The latest arrival after `kOverdueTolerance` without requests.
   Time resume_time_;
   Time evaluation_time_;
+  /// The latest completion of a request whose own latency exceeded `kOverdueTolerance`.
+  Time late_completion_time_ = Time::min();
   /// The end of the latest window since `evaluation_time_` in which a request was overdue.
   std::optional<Time> overdue_time_;
   /// The latest `overdue_time_`, and the latest one that caused a miss.

@@ -95,6 +95,11 @@ A machine at 600 units/s, with 1,300 of reserved writes, missed its heartbeats, 
 10 s. It now diagnoses its network and stays out. The first memory of 5 minutes was too costly for a false diagnosis, so it
 starts at 30 s and doubles.
 
+**The cause after a route failure.** The slow machine's queue can time out a host's route, which resets the link's `TransitMeter`.
+Its new base then includes the standing queue: one host measured 43 to 58 ms where hosts without a reset measured over 500 ms,
+missed the 50 ms threshold, and reported `failover` instead of `server_network`. `CauseAnalyzer` now keeps the direct route's
+earlier base for 7 s after a failover. Only the reported cause changes; rate control still uses the meter's new base.
+
 ## Slow writes
 
 With writes at four times the cost of reads, an idle pool admitted against 24,000 IOPS, and against 18,600 after a run

@@ -94,28 +94,44 @@ void CauseAnalyzer::sample_pool(Time now) {
   }
 }
 
+// A route failure resets the link's `TransitMeter`, whose new base then includes a standing queue.
+// The earlier base of the direct route therefore applies for `kIncidentDuration` after a failover.
+Duration CauseAnalyzer::measure_transit_delay(ServerId server, Time now) {
+  const ServerState& state = pool_.get_server_state(server);
+  if (state.route != RouteKind::kDirect || state.transit_time == 0s) {
+    return state.transit_delay;
+  }
+  const Duration current_base = state.transit_time - state.transit_delay;
+  const bool is_failover_recent =
+      pool_.get_last_failover_time().value_or(Time::min()) >= now - kIncidentDuration;
+  std::optional<Duration>& base = base_transit_times_[server];
+  base = base && is_failover_recent ? std::min(*base, current_base) : current_base;
+  return state.transit_time - *base;
+}
+
 // The server's own report of its queue waits in that queue, so the host compares the servers.
 void CauseAnalyzer::detect_congested_server(Time now) {
   long_delay_counts_.resize(totals_.size());
-  std::vector<ServerId> delayed_servers;
+  base_transit_times_.resize(totals_.size());
+  std::vector<std::pair<ServerId, Duration>> delayed_servers;
   for (ServerId server = 0; server < totals_.size(); ++server) {
     const ServerState& state = pool_.get_server_state(server);
+    const Duration delay = measure_transit_delay(server, now);
     if (int& count = long_delay_counts_[server]; state.reply_time > sample_time_) {
-      count = state.transit_delay > kLongTransitDelay ? count + 1 : 0;
+      count = delay > kLongTransitDelay ? count + 1 : 0;
     }
-    if (state.transit_delay > kLongTransitDelay / 2) {
-      delayed_servers.push_back(server);
+    if (delay > kLongTransitDelay / 2) {
+      delayed_servers.emplace_back(server, delay);
     }
   }
   if (delayed_servers.size() != 1) {
     return;
   }
-  const ServerId server = delayed_servers.front();
+  const auto [server, delay] = delayed_servers.front();
   if (const ServerState& state = pool_.get_server_state(server);
       state.reply_time > sample_time_ && long_delay_counts_[server] >= kLongDelayPeriodCount) {
     last_congestion_time_ = now;
-    congestion_ = {get_path_cause(state, state.transit_delay),
-                   pool_.get_map()->servers(server).name()};
+    congestion_ = {get_path_cause(state, delay), pool_.get_map()->servers(server).name()};
   }
 }
 

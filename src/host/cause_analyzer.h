@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -43,6 +44,8 @@ class CauseAnalyzer {
     std::map<Diagnosis, double> outlier_losses;
   };
 
+  /// Returns the queueing delay of the latest reply from `server`, and updates the server's base.
+  Duration measure_transit_delay(ServerId server, Time now);
   void detect_congested_server(Time now);
   /// `totals` is indexed by server, and covers one period. Returns the time that no other node
   /// accounts for.
@@ -60,6 +63,8 @@ class CauseAnalyzer {
 
   /// By server: the consecutive periods in which it answered, but after a very long delay.
   std::vector<int> long_delay_counts_;
+  /// By server: the transit time of the direct route without queueing delay.
+  std::vector<std::optional<Duration>> base_transit_times_;
   Time last_congestion_time_ = Time::min();
   Diagnosis congestion_;
 

@@ -19,3 +19,11 @@
   per commit (886 with 16), and 1,638 at 105%. `AtCapacity/SlowCheckpointStallTest` is an expected failure. It was not shown on processes.
   Pacing the writes by the checkpoint's progress was not tried.
 - **Later:** Writes during a slow checkpoint could leave a store without a victim: [SPACE-37](SPACE-37-pinned-garbage.md).
+
+## Writes starved a deferred checkpoint
+
+- **Symptom:** `CompactionOfANearlyFullPool` missed 26 of 1,524 windows. 0.2.1 misses 2 with `--gtest_random_seed=1`, so 3ee057b only exposed it.
+- **Cause:** Only a maintenance step ended the deferral. The held writes took each spare segment before the next step, so one checkpoint
+  stayed deferred for over 400 steps. The log grew from 17 to 114 segments, and writes waited for compaction at each one.
+- **Fix:** A write that finds a spare segment ends the deferral (`resume_deferred_checkpoint`).
+- **Measured:** Seeds 0 to 2 miss no window. With seed 0, the longest stall fell from 2.34 to 0.27 s, and the reserved p99 from 306 to 8 ms.

@@ -436,6 +436,31 @@ TEST(LostMarker, IsRepairedFromANearlyFullServerBeforeItDropsTheGroup) {
   EXPECT_TRUE(disk.read_range({0, disk.get_size()}));
 }
 
+TEST(LostMarker, CountsAsACopyOfAWriteThatIsAcknowledgedLater) {
+  SingleGroupCluster cluster(8 * kMiB);
+  // Only the first of the write's two fragments is delivered, so the client gets no reply.
+  for (const ServerId server : {0, 1}) {
+    SingleGroupCluster::delay_messages(cluster.get_server(server),
+                                       [write_count = 0](const Message& message) mutable {
+                                         return message.is_write && ++write_count > 1;
+                                       });
+  }
+  cluster.start_write({cluster.get_map().stripe_bytes() - kUnitBytes, 2 * kUnitBytes});
+  const auto get_write_outcome = [&] { return cluster.disk.get_record().requests.back().outcome; };
+  cluster.run_for(2s);
+  cluster.corrupt_last_write(0);
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_NE(get_write_outcome(), check::Outcome::kSuccess);
+
+  cluster.get_server(0).frame_filter = nullptr;
+  cluster.get_network().reset_connections({});
+  ASSERT_TRUE(cluster.wait_until([&] { return get_write_outcome() == check::Outcome::kSuccess; }));
+  // The eviction changes the group, which makes `HolderMonitor` count its copies.
+  cluster.crash_and_evict(2);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 TEST(LostMarker, IsRepairedAfterARestartBeforeTheIntactCopyIsDropped) {
   SingleGroupCluster cluster;
   cluster.leave_intact_copy_on_down_substitute();

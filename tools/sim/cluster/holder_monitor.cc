@@ -84,8 +84,15 @@ void HolderMonitor::collect_lost_markers() {
       const bool has_entries =
           record.type == RecordType::kEntries || record.type == RecordType::kRetainedEntries;
       for (size_t offset = 0; has_entries && offset < payload.size(); offset += sizeof(Entry)) {
-        if (const auto entry = load_value<Entry>(payload, offset); entry.kind == EntryKind::kLost) {
-          add_lost_marker(server, record.group, record.disk, entry.get_range());
+        const auto entry = load_value<Entry>(payload, offset);
+        const Version version{record.session, entry.sequence};
+        const ByteRange data{entry.get_data_offset(), entry.get_data_bytes()};
+        if (entry.kind == EntryKind::kLost) {
+          add_lost_marker(server, record.group, record.disk, entry.get_range(), version);
+        } else if (entry.has_data() && data.offset >= header.position.offset &&
+                   data.end() <= header.position.offset + commit.size()) {
+          record_version(version,
+                         commit.span().subspan(data.offset - header.position.offset, data.length));
         }
       }
     };
@@ -95,7 +102,26 @@ void HolderMonitor::collect_lost_markers() {
   }
 }
 
-void HolderMonitor::add_lost_marker(ServerId server, GroupId group, DiskId disk, ByteRange range) {
+void HolderMonitor::record_version(Version version, ByteSpan data) {
+  for (size_t offset = 0; offset < data.size(); offset += kSectorBytes) {
+    const std::optional<StampHeader> header = decode_stamp_header(&data[offset]);
+    const auto entry = header ? sectors_.find({header->disk_key, header->sector}) : sectors_.end();
+    if (entry == sectors_.end()) {
+      continue;
+    }
+    Sector& sector = entry->second;
+    const VersionedValue other{version, static_cast<check::SectorValue>(header->value)};
+    // Excludes a value that a fault has corrupted since the page became durable.
+    const bool has_copy = std::ranges::count(sector.copies, other.value, &Copy::value) > 0;
+    if (has_copy && other.value != sector.value &&
+        std::ranges::count(sector.other_values, other) == 0) {
+      sector.other_values.push_back(other);
+    }
+  }
+}
+
+void HolderMonitor::add_lost_marker(ServerId server, GroupId group, DiskId disk, ByteRange range,
+                                    Version version) {
   const auto disk_key = disk_keys_.find(disk);
   if (disk_key == disk_keys_.end()) {
     return;
@@ -104,18 +130,27 @@ void HolderMonitor::add_lost_marker(ServerId server, GroupId group, DiskId disk,
   for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorBytes) {
     const auto entry =
         sectors_.find({disk_key->second, striping.get_disk_offset(group, offset) / kSectorBytes});
-    if (entry != sectors_.end() && entry->second.disk != nullptr) {
-      add_copy(entry->second, entry->second.value, server);
+    if (entry == sectors_.end()) {
+      continue;
+    }
+    Sector& sector = entry->second;
+    if (sector.disk != nullptr) {
+      add_copy(sector, sector.value, server);
+    }
+    for (const VersionedValue& other : sector.other_values) {
+      if (other.version == version) {
+        add_copy(sector, other.value, server);
+      }
     }
   }
 }
 
 void HolderMonitor::record_write(SimDisk& disk, uint32_t index) {
-  collect_lost_markers();
   const std::deque<check::Request>& requests = disk.get_history().record.requests;
   const check::Request& write = requests[index];
   const uint64_t disk_key = disk.get_history().get_disk_key();
   disk_keys_[disk.get_id()] = disk_key;
+  collect_lost_markers();
   const auto end = sectors_.lower_bound({disk_key, (write.offset + write.length) / kSectorBytes});
   for (auto entry = sectors_.lower_bound({disk_key, write.offset / kSectorBytes}); entry != end;
        ++entry) {
@@ -128,6 +163,12 @@ void HolderMonitor::record_write(SimDisk& disk, uint32_t index) {
     };
     sector.copies.erase(std::ranges::remove_if(sector.copies, is_replaced).begin(),
                         sector.copies.end());
+    const auto is_obsolete = [&](const VersionedValue& other) {
+      return other.value == sector.value ||
+             !may_be_newer(requests[other.value - 1], sector.issue_time);
+    };
+    sector.other_values.erase(std::ranges::remove_if(sector.other_values, is_obsolete).begin(),
+                              sector.other_values.end());
   }
 }
 

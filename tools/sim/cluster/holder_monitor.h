@@ -42,6 +42,12 @@ class HolderMonitor {
 
     bool operator==(const Copy&) const = default;
   };
+  struct VersionedValue {
+    Version version;
+    check::SectorValue value;
+
+    bool operator==(const VersionedValue&) const = default;
+  };
   struct Sector {
     /// Null until a write is acknowledged.
     SimDisk* disk = nullptr;
@@ -49,6 +55,9 @@ class HolderMonitor {
     check::SectorValue value = check::kZeroValue;
     Duration issue_time{};
     absl::InlinedVector<Copy, 2> copies;
+    /// The durable values other than `value`. A lost marker has only a version, and may precede the
+    /// acknowledgement of a write that has several fragments.
+    absl::InlinedVector<VersionedValue, 1> other_values;
   };
 
   uint64_t count_destructions(ServerId server) const;
@@ -56,7 +65,10 @@ class HolderMonitor {
   /// A lost marker has no stamp, and counts as a copy: the damage is not the map's fault.
   /// It reads the commits, because the index lacks a marker whose repair is not yet durable.
   void collect_lost_markers();
-  void add_lost_marker(ServerId server, GroupId group, DiskId disk, ByteRange range);
+  /// Adds the stamps in `data`, which a commit stores under `version`, to `Sector::other_values`.
+  void record_version(Version version, ByteSpan data);
+  void add_lost_marker(ServerId server, GroupId group, DiskId disk, ByteRange range,
+                       Version version);
   /// Returns the holders that store the acknowledged write of `sector` or a later one, and the
   /// servers that did and were destroyed or abandoned.
   std::vector<ServerId> list_copies(const Sector& sector, const pb::ClusterMap& map,

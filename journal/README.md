@@ -42,6 +42,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Keeping copies on different machines](machine-separation.md)
 - [The manager's control loop](manager-control-loop.md)
 - [Leader election, failover and restore](manager-failover.md)
+- [A larger margin, a floor that yields, and the eviction of late devices](margin-floor-and-late-devices.md)
 - [Media errors](media-errors.md)
 - [One server plans membership from everybody's reports](membership-from-reports.md)
 - [A node that misses a finalization](missed-finalization.md)
@@ -63,6 +64,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [What each mechanism of rate control gains](rate-control-removals.md)
 - [Overwrites in a full pool, and room for a rebuild](rebuild-reserve.md)
 - [Recoverable deletion, and who changed a disk](recoverable-deletion.md)
+- [A store with damage in every segment refused its repairs](repairs-in-an-exhausted-log.md)
 - [Where the replication protocol departs from the starting design](replication-protocol.md)
 - [Retained versions, and the damaged last commit](retained-versions.md)
 - [A selfish tenant and one failure](selfish-tenants.md)
@@ -97,6 +99,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Review of the fixes for data loss and outages](review-of-safety-fixes.md)
 - [Review of the fixes of lost data and wrong answers in 0.3.0](review-of-the-fixes-of-0.3.0.md)
 - [Review of the recorder's check of freed space](review-of-the-freed-space-check.md)
+- [Review of two changed checks of the recorder](review-of-the-recorder-checks.md)
 - [Review of the code against its specifications](review.md)
 - [Runs on separate machines](scale-runs.md)
 - [What the scenarios found on running processes](scenario-runs.md)
@@ -309,6 +312,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-3: overdue requests exceed the surplus](QOS-3-overdue-requests-beyond-the-surplus.md)
 - [QOS-4: a deep queue in one group takes the other reservations](QOS-4-deep-queue-in-one-group.md)
 - [QOS-5: on devices with slow writes, backups break the reservations of readers](QOS-5-slow-writes.md)
+- [QOS-6: measuring a link as a device is measured (open)](QOS-6-capacity-of-links.md)
 - [QOS-7: a slow server returns too late, or too often](QOS-7-return-of-a-slow-server.md)
 - [QOS-8: a server that freezes in a cycle is not evicted](QOS-8-server-that-freezes-in-a-cycle.md)
 - [QOS-10: one incident displaces the other events](QOS-10-displaced-events.md)
@@ -321,6 +325,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-28: misses on a saturated host have no event](QOS-28-unreported-misses-on-a-saturated-host.md)
 - [QOS-29: windows miss after the eviction of a slow server](QOS-29-misses-after-an-eviction.md)
 - [QOS-31: a low first estimate of a device stays](QOS-31-low-first-estimate.md)
+- [QOS-32: an idle server with a very slow CPU is evicted beside a hot disk (open)](QOS-32-idle-server-looks-late.md)
 
 ### SPACE: space
 

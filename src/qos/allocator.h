@@ -9,6 +9,9 @@
 
 namespace flowdisk {
 
+/// Of a policy that names no weight.
+inline constexpr uint32_t kDefaultWeight = 100;
+
 inline constexpr double kUnboundedDemand = std::numeric_limits<double>::infinity();
 
 /// One active flow.

@@ -1,5 +1,7 @@
 // Every reservation window is met at 89% reserved device load under a storm, whatever the manager
 // does.
+#include "sim/qos/case_run.h"
+#include "sim/qos/catalog.h"
 #include "simulation/open_bug.h"
 #include "simulation/qos_pool.h"
 
@@ -128,6 +130,12 @@ TEST(SlowQosPause, AHostMakesUpAShortPauseAndHarmsNoOtherReservation) {
   }
   pool.reserved_disks.erase(pool.reserved_disks.begin());
   EXPECT_EQ(pool.measure_result(period).missed_count, 0);
+}
+
+TEST(SlowReservationMargin, ClosedLoopsMeetEveryWindowThroughAPauseOf400Milliseconds) {
+  const GroupResult result = run_case(list_cases().at("pause/server/r80"), 1).groups.at("closed");
+  EXPECT_GT(result.window_count, 0U);
+  EXPECT_EQ(result.missed_count, 0U);
 }
 
 }  // namespace

@@ -74,7 +74,7 @@ TEST(SlowServerDevice, At42PercentIsEvictedAlthoughItThrottlesItsPeers) {
 }
 
 TEST(SlowServerDevice, At55PercentKeepsReservationsThatFitTheOtherDevices) {
-  expect_unless_open_bug("QOS-22", count_misses_beside_slow_device(0.55), testing::Eq(0U));
+  EXPECT_EQ(count_misses_beside_slow_device(0.55), 0U);
 }
 
 std::string name_case(const testing::TestParamInfo<SlowServerCase::ParamType>& case_info) {

@@ -1,4 +1,5 @@
 #include "manager/api/policy_input.h"
+#include "qos/allocator.h"
 
 namespace flowdisk {
 namespace {
@@ -6,7 +7,6 @@ namespace {
 constexpr uint64_t kMaxIops = 1'000'000'000;
 constexpr uint64_t kMaxBandwidthBytes = kMaxIops * kUnitBytes;
 constexpr uint64_t kMaxWeight = 10'000;
-constexpr uint32_t kDefaultWeight = 100;
 
 }  // namespace
 

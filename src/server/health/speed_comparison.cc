@@ -34,7 +34,10 @@ constexpr double kEqualWriteFactor = 1.25;
 /// A device this much slower than expected has failed, even if no reservation is late.
 constexpr double kSlowDeviceFactor = 6;
 constexpr double kCollapsedDeviceFactor = 30;
-constexpr double kRecoveredDeviceFactor = 2;
+/// A device is too slow while due jobs wait for it if it has under this fraction of its own peak and
+/// of the peers' capacity, or under the next fraction of the peers' alone.
+constexpr double kMinPeakFraction = 0.85;
+constexpr double kMinPeerFraction = 0.1;
 
 constexpr std::string_view kCpuResource = "CPU";
 constexpr std::string_view kDeviceResource = "device";
@@ -58,6 +61,13 @@ double compute_expected_capacity(const pb::SpeedReport& peers, double peak_capac
   return std::clamp(peak_capacity,
                     peers.device_capacity() * kSlowDeviceFactor / kCollapsedDeviceFactor,
                     peers.device_capacity());
+}
+
+bool has_degraded_device(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                         double peak_capacity) {
+  return own.device_capacity() <
+         std::max(kMinPeakFraction * std::min(peak_capacity, peers.device_capacity()),
+                  kMinPeerFraction * peers.device_capacity());
 }
 
 /// Allows for the few requests of an idle pool, which the probes' share of `proved` exceeds.
@@ -94,13 +104,14 @@ bool has_under_half_the_throughput(const pb::SpeedReport& own, const pb::SpeedRe
 }
 
 /// Disks that wait for this server send less to its peers, whose throughput then understates the
-/// difference in speed. A workload that lowers the capacity of every device causes no difference.
+/// difference in speed. An expensive workload lowers the estimate of the busiest device too, but
+/// that device serves more units than its peers.
 bool is_device_bottleneck(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
   return is_late(own, peers) &&
          own.device_wait_seconds() >
              kLatencyFactor * std::max(own.timer_delay_seconds(), own.network_seconds()) &&
-         kEqualWriteFactor * own.current().units() < peers.current().units() &&
-         own.current().requests() < peers.current().requests() &&
+         own.current().units() < peers.current().units() &&
+         own.current().requests() < kEqualWriteFactor * peers.current().requests() &&
          own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
 }
 
@@ -187,8 +198,7 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
   const double expected_capacity = compute_expected_capacity(peers, peak_capacity);
   if ((kSlowDeviceFactor * own.device_capacity() < expected_capacity &&
        has_slow_device_probes(own, peers)) ||
-      (kRecoveredDeviceFactor * own.device_capacity() < expected_capacity &&
-       is_device_bottleneck(own, peers))) {
+      (has_degraded_device(own, peers, peak_capacity) && is_device_bottleneck(own, peers))) {
     // A probe write takes several iterations of a saturated event loop.
     const std::string_view resource = is_starved(own, peers) ? kCpuResource : kDeviceResource;
     return Slowness{describe_slowness(resource, own.device_capacity(), expected_capacity),
@@ -209,8 +219,7 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
 
 bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity) {
   return is_late(own, peers) || is_starved(own, peers) ||
-         kRecoveredDeviceFactor * own.device_capacity() <
-             compute_expected_capacity(peers, peak_capacity);
+         has_degraded_device(own, peers, peak_capacity);
 }
 
 }  // namespace flowdisk

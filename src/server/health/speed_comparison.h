@@ -36,7 +36,7 @@ std::optional<Slowness> diagnose_starvation(const pb::SpeedReport& own,
 /// `own.device_capacity()` of this process.
 std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
                                           double peak_capacity);
-/// Returns true if a server without load is still late, or has under half of its device's speed.
+/// Returns true if a server without load is still late, or has a degraded device.
 bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity);
 /// Returns true if the server's timers are overdue for most of the time, unlike its peers'.
 bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers);

@@ -140,7 +140,7 @@ TEST_F(SpeedComparison, AProcessWithoutCpuTimeIsStarvedIfItIsLateForOverHalfOfTh
   EXPECT_TRUE(diagnose_starvation(own, peers, 0.1));
 }
 
-TEST_F(SpeedComparison, ADeviceBelowHalfOfItsCapacityIsTooSlowOnlyWhileItIsTheBottleneck) {
+TEST_F(SpeedComparison, ADeviceBelow85PercentOfItsCapacityIsTooSlowOnlyWhileItIsTheBottleneck) {
   set_current_rates(19'000, 19'000, 9000);
   *own.mutable_current() = make_throughput(12'000, 12'000, 9000);
   own.set_device_seconds(0.002);
@@ -149,7 +149,9 @@ TEST_F(SpeedComparison, ADeviceBelowHalfOfItsCapacityIsTooSlowOnlyWhileItIsTheBo
   EXPECT_EQ(get_reason(), "");
   own.set_device_wait_seconds(0.12);
   EXPECT_EQ(get_reason(), "its device is too slow: 35000 units/s, expected 75000");
-  own.set_device_capacity(40'000);
+  own.set_device_capacity(63'000);
+  EXPECT_EQ(get_reason(), "its device is too slow: 63000 units/s, expected 75000");
+  own.set_device_capacity(64'000);
   EXPECT_EQ(get_reason(), "");
   own.set_device_capacity(35'000);
   *peers.mutable_current() = own.current();
@@ -164,10 +166,10 @@ TEST_F(SpeedComparison, ADeviceThatWasAlwaysSlowStaysUnlessItHasAThirtiethOfTheC
   EXPECT_EQ(get_reason(), "its device is too slow: 2000 units/s, expected 15000");
 }
 
-TEST_F(SpeedComparison, ADeviceHasRecoveredAtHalfOfItsCapacity) {
-  own.set_device_capacity(35'000);
+TEST_F(SpeedComparison, ADeviceHasRecoveredAt85PercentOfItsCapacity) {
+  own.set_device_capacity(63'000);
   EXPECT_TRUE(is_still_slow(own, peers, peak_capacity));
-  own.set_device_capacity(40'000);
+  own.set_device_capacity(64'000);
   EXPECT_FALSE(is_still_slow(own, peers, peak_capacity));
 }
 

@@ -71,6 +71,12 @@ TEST_F(DeviceSchedulerTest, KeepsAFloorAndReportsTheLagInOverload) {
   EXPECT_GT(scheduler.get_deadline_lag(), 850ms);
 }
 
+TEST_F(DeviceSchedulerTest, TheFloorYieldsToLateJobsWithSkew) {
+  push_jobs({.flow = 1, .deadline = now - 50ms, .hints = {.skew_level = 1}}, 4);
+  push_jobs({.flow = 2, .units = 8});
+  EXPECT_NEAR(serve_jobs(1s)[2], 100, 16);
+}
+
 TEST_F(DeviceSchedulerTest, ServesOverdueJobsInTheOrderOfTheirReportsWhateverTheWeight) {
   push_jobs({.flow = 1, .weight = 60'000}, 2);
   push_jobs({.flow = 2, .group = 1}, 2);

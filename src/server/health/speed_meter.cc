@@ -19,6 +19,8 @@ SpeedMeter::SpeedMeter(const ServerContext& context, Network& network,
     : context_(context),
       get_cpu_time_(std::move(get_cpu_time)),
       network_probe_(context, network),
+      link_probe_(context, network,
+                  [this] { return std::pair(totals_.written_bytes, totals_.sent_bytes); }),
       history_{{.time = context.loop.now(), .cpu_time = get_cpu_time_()}},
       proved_units_(kProofPeriod),
       proved_requests_(kProofPeriod),
@@ -88,6 +90,10 @@ void SpeedMeter::send_probes(std::span<const ServerId> peers) {
   device_probe_.submit_probe();
   if (!peers.empty()) {
     network_probe_.send_probe(peers);
+    // In a pool of four, the servers take turns.
+    if ((++probe_count_ + 2 * context_.maps.get_own_id()) % 8 == 0) {
+      link_probe_.start_probe(peers[probe_count_ / 8 % peers.size()]);
+    }
   }
 }
 

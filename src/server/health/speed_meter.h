@@ -7,6 +7,7 @@
 #include "protocol/peer.pb.h"
 #include "qos/recent_maximum.h"
 #include "server/device/device_latency_probe.h"
+#include "server/health/link_rate_probe.h"
 #include "server/health/network_probe.h"
 
 namespace flowdisk {
@@ -54,6 +55,8 @@ class SpeedMeter {
   std::function<Duration()> get_cpu_time_;
   double cpu_share_ = 1;
   NetworkProbe network_probe_;
+  LinkRateProbe link_probe_;
+  size_t probe_count_ = 0;
   DeviceLatencyProbe device_probe_{context_};
   Totals totals_;
   /// At the ends of the rounds of the last second.

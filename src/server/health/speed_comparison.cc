@@ -167,6 +167,10 @@ bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
   return has_late_timers(own, peers, kStarvedTimeShare);
 }
 
+bool is_saturated_by_load(const pb::SpeedReport& peer, const pb::SpeedReport& own) {
+  return peer.late_time_share() > kStarvedTimeShare && is_hot(peer, own);
+}
+
 pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports) {
   using Report = pb::SpeedReport;
   Report median;

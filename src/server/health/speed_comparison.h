@@ -40,5 +40,7 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
 bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity);
 /// Returns true if the server's timers are overdue for most of the time, unlike its peers'.
 bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers);
+/// Returns true if the timers of `peer` are overdue for most of the time, at twice the `own` load.
+bool is_saturated_by_load(const pb::SpeedReport& peer, const pb::SpeedReport& own);
 
 }  // namespace flowdisk

@@ -121,6 +121,13 @@ std::vector<ServerId> SpeedMonitor::list_probed_peers(std::vector<ServerId> peer
   if (!std::ranges::all_of(peers, is_local)) {
     std::erase_if(peers, is_local);
   }
+  const auto is_loaded = [&](ServerId peer) {
+    return is_saturated_by_load(monitor_.get_peer(peer).reply.speed(),
+                                monitor_.get_own_report().speed());
+  };
+  if (!std::ranges::all_of(peers, is_loaded)) {
+    std::erase_if(peers, is_loaded);
+  }
   return peers;
 }
 

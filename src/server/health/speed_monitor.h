@@ -33,7 +33,8 @@ class SpeedMonitor {
   std::vector<ServerId> list_reference_peers() const;
   /// Returns true if this server looks slow in this round.
   bool compare_speed(const std::vector<ServerId>& peers);
-  /// Omits the servers of this machine from `peers`, unless no other remains.
+  /// Omits the servers of this machine from `peers`, and then those whose own delay would count as
+  /// this server's, unless no other remains.
   std::vector<ServerId> list_probed_peers(std::vector<ServerId> peers) const;
 
   const ServerContext context_;

@@ -22,3 +22,12 @@ A degraded or unavailable group and any listed problem still contradict `ok`. Bu
 
 The first two hide a defect only if status also omits that server's problem and its degraded groups.
 The exact check would sample `server list` before and after each status, and exempt only the servers that are down, drained and without a group. It is not implemented.
+
+## Second review
+
+An independent review (model-labelled), by reading, of two later changes.
+
+| Check | Verdict | What could be stricter |
+| --- | --- | --- |
+| `HolderMonitor` counts a lost marker that precedes its write's acknowledgement | The new match credits only the exact version. | The older branch counts a marker of any version for an acknowledged write. It should require that write's version or a later one. |
+| health beside a drained server (6458d7a) | It answers the four objections above. | It samples `server list` only after the status, so a drained server that fails in between can hide an active one. |

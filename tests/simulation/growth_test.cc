@@ -28,6 +28,7 @@ TEST(Growth, ARestartWithoutWritesCopiesNoData) {
 
 TEST(Growth, TheRoomForARebuildCountsWholeGroups) {
   std::vector<ServerDescription> servers;
+  servers.reserve(16);
   for (int index = 0; index < 16; ++index) {
     servers.push_back({fmt::format("server-{}", index), {fmt::format("10.0.0.{}:7400", index)}});
   }

@@ -108,3 +108,11 @@ most of it for the scan after each new map.
 - **"Handshakes are what is left of a restart."** Making them three times cheaper did not shorten the fleet's recovery (13.5 and 12.7 s before; 17.6 and 11.7 s after, on a noisier machine). The sessions and the launcher were.
 - **"Established connections need a lower priority for the handshake threads."** Not built: the other host of the GROW-1 script waited 0.3 s without it, and a coordinator on one saturated core would
   then take far longer to accept redirected hosts.
+
+## Abandoned reads after a redirection
+
+`SlowRedirection.SpreadsOverCoordinatorsSurvivesTheBusiestAndFailsBack` failed with a stall of 1.113 s on a disk without a reservation. The routes were not the cause: every server was redirected within about 0.5 s.
+A read that moves to the other copy gets a new request ID, so no `ResendNotice` listed the old one. It stayed queued on the lost connection, ahead of the resent requests, and used the disk's fair share.
+After a redirection the notice now also lists the calls that were cancelled while no route was responsive. The longest stalls at seeds 1 to 4 were 1.113, 0.713, 0.565 and 1.077 s, and are 0.719, 0.875, 0.785 and 0.605 s.
+A notice of its own had no effect, because the server keeps only the latest one and purges in a later task. For the same reason, one of two simultaneous notices for different routes can still be lost.
+Of seeds 1 to 16, five exceeded 1 s before and one does now. At seed 16, disk-19, whose host is not redirected, stalls for 1.065 s from 11.3 s. It also stalled before the change (from 32.0 s), which was not traced.

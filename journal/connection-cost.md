@@ -108,3 +108,17 @@ most of it for the scan after each new map.
 - **"Handshakes are what is left of a restart."** Making them three times cheaper did not shorten the fleet's recovery (13.5 and 12.7 s before; 17.6 and 11.7 s after, on a noisier machine). The sessions and the launcher were.
 - **"Established connections need a lower priority for the handshake threads."** Not built: the other host of the GROW-1 script waited 0.3 s without it, and a coordinator on one saturated core would
   then take far longer to accept redirected hosts.
+
+## With the membership planner
+
+Commit 44147e0, which lacks the larger reservation margin, alternated three times with 004b6fa on 32 cores and tmpfs. The hypervisor took 2 to 19 s from the runs of 004b6fa, and 15 to 159 s from the longer runs of 44147e0.
+
+| Scenario | 004b6fa | 44147e0 |
+| --- | --- | --- |
+| `local-fleet`, windows met | not run | 52, 79, 48%; a3f550f had met 10 and 15% on another machine |
+| `storm`, windows met | 99.89, 100, 100% | 100, 99.72, 100% |
+| `pool-crash`, stall after the restart | 1.06, 1.01, 1.06 s | **1.95, 1.11, 1.19 s** |
+| `triple-role`, stall after the first fault; its bound is 1 s | 1.12, 1.35, 1.54 s | 1.36, 1.73, 1.11 s |
+
+P1 to P3 held in every run, and P4 wherever a disk had a limit. The fleet's longest stall was 7.3 s, and only 127 of its 224 runs of missed windows had an event. None of this is traced,
+nor is the fleet's gain attributed to a change.

@@ -17,16 +17,31 @@ std::string sign_claim(std::string_view secret, const std::string& claim) {
   return token;
 }
 
+std::string format_chain(const google::protobuf::RepeatedPtrField<pb::SnapshotId>& chain) {
+  std::string text;
+  for (const pb::SnapshotId& snapshot : chain) {
+    text += fmt::format("{}@{},", snapshot.disk(), snapshot.layer());
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string compute_attachment_token(std::string_view secret, DiskId disk, uint32_t attach_epoch,
-                                     std::string_view host_name) {
-  return sign_claim(secret, fmt::format("attach-v1:{}:{}:{}", disk, attach_epoch, host_name));
+                                     std::string_view host_name, const pb::DiskView& view) {
+  if (view.ancestors().empty() && view.change_base().empty() && !view.is_read_only()) {
+    return sign_claim(secret, fmt::format("attach-v1:{}:{}:{}", disk, attach_epoch, host_name));
+  }
+  return sign_claim(secret, fmt::format("attach-v2:{}:{}:{}:{}:{}:{}", disk, attach_epoch,
+                                        view.is_read_only(), format_chain(view.ancestors()),
+                                        format_chain(view.change_base()), host_name));
 }
 
 bool verify_attachment_token(std::string_view token, std::string_view secret, DiskId disk,
-                             uint32_t attach_epoch, std::string_view host_name) {
-  return are_tokens_equal(token, compute_attachment_token(secret, disk, attach_epoch, host_name));
+                             uint32_t attach_epoch, std::string_view host_name,
+                             const pb::DiskView& view) {
+  return are_tokens_equal(token,
+                          compute_attachment_token(secret, disk, attach_epoch, host_name, view));
 }
 
 std::string compute_event_token(std::string_view secret, DiskId disk, std::string_view disk_name,

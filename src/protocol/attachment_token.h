@@ -4,17 +4,19 @@
 #include <string_view>
 
 #include "base/types.h"
+#include "protocol/layers.pb.h"
 
 namespace flowdisk {
 
 /// Returns the HMAC-SHA256 with which `host_name` proves to a server that the manager attached
-/// `disk` to it under `attach_epoch`.
+/// `disk` to it under `attach_epoch`, with `view`.
 std::string compute_attachment_token(std::string_view secret, DiskId disk, uint32_t attach_epoch,
-                                     std::string_view host_name);
+                                     std::string_view host_name, const pb::DiskView& view = {});
 
 /// Compares in constant time.
 bool verify_attachment_token(std::string_view token, std::string_view secret, DiskId disk,
-                             uint32_t attach_epoch, std::string_view host_name);
+                             uint32_t attach_epoch, std::string_view host_name,
+                             const pb::DiskView& view = {});
 
 /// Returns the token with which `host_name` proves to a manager that it has exported the disk.
 std::string compute_event_token(std::string_view secret, DiskId disk, std::string_view disk_name,

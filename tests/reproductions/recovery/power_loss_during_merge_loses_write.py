@@ -68,7 +68,7 @@ def main(is_control):
             poll_requests(handle, 0.7)
             if not handle.aio_in_flight():
                 raise SetupError("the torn write has completed")
-        pool.crash_nodes(process_ids)
+        pool.simulate_power_loss(process_ids)
         time.sleep(2)
         print(
             "A, B:", server_a, server_b, "torn on:", pool.find_holders(create_block("torn")[:512])

@@ -13,7 +13,6 @@ namespace flowdisk {
 namespace {
 
 constexpr size_t kPageExtents = 512;
-constexpr uint64_t kMaxOutstandingUnits = 64;
 constexpr Duration kPageRetryDelay = 100ms;
 /// The source has this many attempts to repair a lost extent before the loss is copied.
 constexpr int kRepairAttemptCount = 20;
@@ -28,20 +27,20 @@ bool is_same_torn_write(const Extent& incoming, const Extent& local) {
 }  // namespace
 
 GroupSync::GroupSync(const ServerContext& context, PeerLinks& links, SyncPlan plan,
-                     std::shared_ptr<const FenceSnapshot> fences, Callbacks callbacks)
+                     std::shared_ptr<const FenceSnapshot> fences, ExtentKey start, ExtentKey end, Callbacks callbacks)
     : context_(context),
       links_(links),
       plan_(plan),
       fences_(std::move(fences)),
       callbacks_(std::move(callbacks)),
-      copier_(context, links, plan.source, std::bind_front(&GroupSync::should_replace, this)) {
+      copier_(context, links, plan.source, std::bind_front(&GroupSync::should_replace, this)), end_(end), page_start_(start) {
   scan_timer_.start_soon();
 }
 
 void GroupSync::load_page() {
   pin_range(
       context_, {.job_class = plan_.source.is_urgent ? JobClass::kRebuild : JobClass::kRebalance},
-      lifetime_.get_token(), {{plan_.source.group, page_start_, kLastExtentKey}, kPageExtents},
+      lifetime_.get_token(), {{plan_.source.group, page_start_, end_}, kPageExtents},
       [this](Result<RangePin> pin) {
         if (!pin) {
           return finish(false);
@@ -302,7 +301,7 @@ void GroupSync::finish_page() {
     finish(false);
   } else if (has_page_failed_) {
     scan_timer_.start_after(kPageRetryDelay);
-  } else if (page_end_ == kLastExtentKey) {
+  } else if (page_end_ == end_) {
     context_.store.wait_until_durable(
         lifetime_.guard([this] { finish(!is_waiting_for_witness_); }));
   } else {

@@ -1,5 +1,5 @@
-// Brings this server's copy of one group up to date with one source, within one group epoch. Pages
-// with equal digests cost one round trip, so a repeated or resumed synchronization is cheap.
+// Brings this server's copy of one group, or a range of it, up to date with one source, within one
+// group epoch. Pages with equal digests cost one round trip, so a repeated synchronization is cheap.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -40,8 +40,14 @@ class GroupSync {
     Callback<void(bool)> on_done;
   };
 
+  static constexpr uint64_t kMaxOutstandingUnits = 64;
+
+  /// Compares the plain keys in [`start`, `end`).
   GroupSync(const ServerContext& context, PeerLinks& links, SyncPlan plan,
-            std::shared_ptr<const FenceSnapshot> fences, Callbacks callbacks);
+            std::shared_ptr<const FenceSnapshot> fences, ExtentKey start, ExtentKey end,
+            Callbacks callbacks);
+
+  bool is_waiting_for_witness() const { return is_waiting_for_witness_; }
 
  private:
   struct DiskRange {
@@ -81,6 +87,7 @@ class GroupSync {
   const std::shared_ptr<const FenceSnapshot> fences_;
   Callbacks callbacks_;
   RangeCopier copier_;
+  const ExtentKey end_;
   ExtentKey page_start_;
   ExtentKey page_end_;
   RangePin page_pin_;

@@ -332,7 +332,7 @@ void SyncPlanner::start_sync(Entry& entry) {
     work_timer_.start_soon();
   };
   entry.progress.sync = std::make_unique<GroupSync>(context_, monitor_.get_links(), plan,
-                                                    entry.sources.at(plan.source.server).fences,
+                                                    entry.sources.at(plan.source.server).fences, ExtentKey{}, kLastExtentKey,
                                                     std::move(callbacks));
 }
 

@@ -95,15 +95,19 @@ void modify_metadata(sim::DeviceImage& image, const Superblock& superblock, Fuzz
   std::memcpy(page.data(), &header, sizeof(header));
 }
 
-void run_input(FuzzInput input) {
-  static const std::array kImages{create_image(false), create_image(true)};
-  const sim::DeviceImage& original = kImages[input.read_below(kImages.size())];
+enum class FormatCase : uint8_t { kFirst, kMigration, kSecond };
+
+void run_input(FuzzInput input, FormatCase format_case) {
+  static const sim::DeviceImage kFirstImage = create_image(false);
+  static const sim::DeviceImage kSecondImage = create_image(true);
+  const bool has_second_format = format_case == FormatCase::kSecond;
+  const sim::DeviceImage& original = has_second_format ? kSecondImage : kFirstImage;
   sim::DeviceImage image = original;
   for (uint64_t count = 1 + input.read_below(4); count > 0; --count) {
     modify_metadata(image, *decode_superblock(original.at(0).span()), input);
   }
   SimulatedStore target;
-  target.migrates = input.choose_one_in(2);
+  target.migrates = format_case != FormatCase::kFirst;
   target.device.restore_image(std::move(image));
   if (!target.reopen()) {
     FLOWDISK_CHECK(target.device.get_counters().write_count == 0);
@@ -111,6 +115,7 @@ void run_input(FuzzInput input) {
   }
   for (GroupId group = 0; group < kGroupCount; ++group) {
     if (!target.scan_index(group)) {
+      FLOWDISK_CHECK(has_second_format);
       return;
     }
     ExtentKey previous_end;
@@ -127,7 +132,7 @@ void run_input(FuzzInput input) {
   mutate_store(target, input, input.choose_value<uint64_t>({1, 10, 200}));
   // Only format 2 stores totals and references, which may contradict the entries.
   FLOWDISK_CHECK(target.failures.empty() ||
-                 (&original == &kImages[1] && target.failures[0].code == ErrorCode::kCorrupt));
+                 (has_second_format && target.failures[0].code == ErrorCode::kCorrupt));
 }
 
 /// A page of a run has a checksum that the modifications above do not compute.
@@ -163,6 +168,9 @@ void decode_modified_node(FuzzInput& input) {
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   flowdisk::FuzzInput input(data, size);
   flowdisk::store::decode_modified_node(input);
-  flowdisk::store::run_input({data, size});
+  using enum flowdisk::store::FormatCase;
+  for (const auto format_case : {kFirst, kMigration, kSecond}) {
+    flowdisk::store::run_input({data, size}, format_case);
+  }
   return 0;
 }

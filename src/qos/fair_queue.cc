@@ -41,14 +41,14 @@ void FairQueue::erase(QueuedJob& job) {
   }
 }
 
-void FairQueue::refund_job(const JobTag& tag) {
+void FairQueue::charge_job(const JobTag& tag, double units) {
   const auto entry = flows_.find(tag.flow);
   if (entry == flows_.end()) {
     return;
   }
   FlowState& flow = entry->second;
   const bool is_active = flows_by_tag_.erase({flow.start_tag, flow.id}) > 0;
-  flow.start_tag -= static_cast<double>(tag.units) / flow.weight;
+  flow.start_tag += units / flow.weight;
   if (is_active) {
     flows_by_tag_.emplace(std::pair(flow.start_tag, flow.id), &flow);
   }

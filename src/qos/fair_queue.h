@@ -40,8 +40,8 @@ class FairQueue {
   QueuedJob& pop();
   /// Removes `job` without charging its flow.
   void erase(QueuedJob& job);
-  /// Takes back the charge for a job that `pop` has returned.
-  void refund_job(const JobTag& tag);
+  /// Adds `units`, which may be negative, to the charge for a job that `pop` has returned.
+  void charge_job(const JobTag& tag, double units);
   void visit_jobs(DiskId flow, absl::FunctionRef<void(QueuedJob&)> visit);
   std::vector<QueuedJob*> list_jobs();
 

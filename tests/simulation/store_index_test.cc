@@ -221,5 +221,39 @@ TEST(SlowStoreIndex, ReservationsHoldWithAColdCacheDuringMergesAndADeletion) {
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
 }
 
+double get_capacity_iops(SimCluster& cluster) {
+  return cluster.call_api("GET", "/v1/status").body.at("capacity_iops").get<double>();
+}
+
+// Each server has 16,384 entries, which is 20 times its cache.
+TEST(SlowStoreIndex, ReservationsHoldAt85PercentOfTheReportedCapacityWithAColdCache) {
+  constexpr int kDiskCount = 4;
+  /// Half of the requests are writes, which use two servers.
+  constexpr double kRequestCost = 1.5;
+  SimCluster cluster(use_small_cache({.device_bytes = 512 * kMiB}, 24 * kKiB));
+  for (int index = 0; index < kDiskCount; ++index) {
+    write_blocks(cluster, cluster.add_disk({.host = index % 2, .size_bytes = 64 * kMiB}),
+                 kUnitBytes);
+  }
+  // The manager lowers its estimates every two minutes.
+  cluster.run_for(250s);
+  const uint64_t reservation = 0.85 * get_capacity_iops(cluster) / kRequestCost / (kDiskCount - 1);
+  for (const auto& disk : std::span(cluster.get_disks()).subspan(1)) {
+    call_api_checked(cluster, "PUT", "/v1/disks/" + disk->get_name() + "/policy",
+                     {{"reservation", reservation}});
+    disk->get_history().record.info.reservation = reservation;
+  }
+  cluster.run_for(1s);
+  for (const auto& disk : std::span(cluster.get_disks()).subspan(1)) {
+    disk->start_workload(
+        {.rate = static_cast<double>(reservation), .queue_depth = 32, .write_share = 0.5});
+  }
+  cluster.get_disks()[0]->start_workload({.queue_depth = 64, .write_share = 0.5});
+  cluster.run_for(15s);
+  EXPECT_NEAR((kDiskCount - 1) * reservation / get_capacity_iops(cluster), 0.85, 0.03);
+  EXPECT_NEAR(get_capacity_iops(cluster), 8000 / kRequestCost / 2, 200);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

@@ -10,6 +10,7 @@
 #include "qos/inflight_window.h"
 #include "qos/surplus_gate.h"
 #include "server/device/capacity_probe.h"
+#include "server/device/index_read_meter.h"
 #include "server/device/maintenance_runner.h"
 #include "server/device/model_runner.h"
 
@@ -69,6 +70,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     statistics.budget_units = get_budget_units(loop_.now());
     statistics.read_capacity_units = estimator_.get_read_capacity();
     statistics.write_capacity_units = estimator_.get_write_capacity();
+    statistics.index_reads_per_unit = index_reads_.compute_reads_per_unit(
+        loop_.now(), due_units_.get_rate(loop_.now()), statistics_.device_capacity_units,
+        store_.get_index_status().random_miss_share);
     statistics.proved_capacity_units =
         std::min(statistics.capacity_units, peak_throughput_.get_value(loop_.now()));
     if (!started_entries_.empty()) {
@@ -286,10 +290,36 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     }
     started_entries_.push_back(entry);
     entry.job->start(lifetime_.guard([this, &entry] {
+      // The latency of several accesses in turn would enlarge the window.
+      entry.store_slot.is_latency_sample &= entry.job->index_read_units == 0;
       store_window_.release(entry.store_slot, loop_.now());
+      if (entry.job->index_read_units > 0) {
+        charge_index_reads(entry);
+      }
       complete_stage(entry);
       batch_timer_.start_soon();
     }));
+  }
+
+  /// The flow of a surplus job pays for them. Those of due jobs lower what admission allows.
+  void charge_index_reads(Entry& entry) {
+    const Time now = loop_.now();
+    const InflightWindow::Slot slot{now, entry.job->index_read_units, /*is_write=*/false,
+                                    entry.store_slot.has_priority};
+    if (entry.job->is_due) {
+      index_reads_.add_due_reads(now, slot.units);
+    } else {
+      scheduler_.charge_job(entry.tag, slot.units);
+      if (entry.tag.uses_network()) {
+        gate_.get_scheduler().charge_job(entry.tag, slot.units);
+      }
+    }
+    if (model_) {
+      ++entry.pending_stage_count;
+      model_->start_job(entry, slot, now);
+    } else {
+      record_completion(slot);
+    }
   }
 
   /// Returns false if the model has no job that is complete at `now`.
@@ -297,15 +327,15 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     if (!is_model_behind(now)) {
       return false;
     }
-    auto& entry = static_cast<Entry&>(model_->pop_completed_job());
-    record_completion(entry.tag);
-    complete_stage(entry);
+    const ModelRunner::Completion completion = model_->pop_completed_job();
+    record_completion(completion.slot);
+    complete_stage(static_cast<Entry&>(*completion.job));
     return true;
   }
 
-  void record_completion(const JobTag& tag) {
-    progress_.units += tag.units;
-    progress_.write_units += tag.is_write ? tag.units : 0;
+  void record_completion(const InflightWindow::Slot& slot) {
+    progress_.units += slot.units;
+    progress_.write_units += slot.is_write ? slot.units : 0;
   }
 
   void complete_stage(Entry& entry) {
@@ -319,7 +349,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       Entry& entry = *completed_entries_.front();
       started_entries_.erase(started_entries_.iterator_to(entry));
       if (!model_) {
-        record_completion(entry.tag);
+        record_completion(entry.store_slot);
       }
       if (entry.job->is_due) {
         const Time now = loop_.now();
@@ -384,8 +414,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     load_.urgent_backlog = compute_urgent_backlog();
     backlog_time_ = gate_.has_backlog() && !has_backlog_room() ? now : backlog_time_;
     congestion_time_ = get_common_delay() > kCongestionDelay ? now : congestion_time_;
-    load_.reserved_permille = static_cast<uint16_t>(
-        capacity > 0 ? 1000 * std::min(1.0, due_units_.get_rate(now) / capacity) : 0);
+    const double due_rate = due_units_.get_rate(now) + index_reads_.get_due_read_rate(now);
+    load_.reserved_permille =
+        static_cast<uint16_t>(capacity > 0 ? 1000 * std::min(1.0, due_rate / capacity) : 0);
   }
 
   void start_wake_timer(Time now) {
@@ -430,6 +461,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   CapacityProbe probe_{loop_, store_, estimator_};
 
   DecayingSum due_units_{kTrendTime};
+  IndexReadMeter index_reads_;
   RecentMaximum<double> peak_throughput_{30s};
   ServerLoad load_{.credit_units = 512};
   Time backlog_time_ = Time::min();

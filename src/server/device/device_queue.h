@@ -26,6 +26,8 @@ class DeviceJob {
 
   /// Set before `start`: the job is served by its deadline, and not from the surplus.
   bool is_due = false;
+  /// Set before `on_done`: the device units that the job has read of the store's index.
+  uint32_t index_read_units = 0;
 };
 
 struct DeviceStatistics {
@@ -36,6 +38,8 @@ struct DeviceStatistics {
   /// `device_capacity_units` if all jobs were reads, and if all were writes.
   double read_capacity_units = 0;
   double write_capacity_units = 0;
+  /// See `IndexReadMeter`. The capacities include those reads.
+  double index_reads_per_unit = 0;
   /// The highest sustained `device_capacity_units` of this process.
   double peak_capacity_units = 0;
   /// The part of `capacity_units` that has passed the network in about the last minute.

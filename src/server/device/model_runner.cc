@@ -23,12 +23,12 @@ void ModelRunner::start_job(QueuedJob& job, InflightWindow::Slot slot, Time arri
   completions_.push({model_.add_job(slot.start_time, slot.units, slot.is_write), &job, slot});
 }
 
-QueuedJob& ModelRunner::pop_completed_job() {
+ModelRunner::Completion ModelRunner::pop_completed_job() {
   const Completion completion = completions_.top();
   completions_.pop();
   time_ = completion.time;
   window_.release(completion.slot, time_);
-  return *completion.job;
+  return completion;
 }
 
 std::optional<Time> ModelRunner::get_wake_time(Time now, bool is_saturated) const {

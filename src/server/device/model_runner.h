@@ -18,6 +18,14 @@ class ModelRunner {
   static constexpr InflightWindow::Options kBackingStoreWindowOptions{.slack_time = 100ms,
                                                                       .max_slack_units = 1024};
 
+  struct Completion {
+    Time time;
+    QueuedJob* job;
+    InflightWindow::Slot slot;
+
+    bool operator>(const Completion& other) const { return time > other.time; }
+  };
+
   explicit ModelRunner(const DeviceModelConfig& config);
 
   /// `slot` is the job's slot in the store's window. `job` has been ready since `arrival_time`.
@@ -26,7 +34,7 @@ class ModelRunner {
     return !completions_.empty() && completions_.top().time <= now;
   }
   /// Advances the model's time to the next completion. Requires `has_completed_job`.
-  QueuedJob& pop_completed_job();
+  Completion pop_completed_job();
 
   Time get_time() const { return time_; }
   /// Returns when to collect completions, or nothing without a job in progress.
@@ -36,14 +44,6 @@ class ModelRunner {
   void set_speed(double speed) { model_.set_speed(speed); }
 
  private:
-  struct Completion {
-    Time time;
-    QueuedJob* job;
-    InflightWindow::Slot slot;
-
-    bool operator>(const Completion& other) const { return time > other.time; }
-  };
-
   DeviceModel model_;
   InflightWindow window_;
   std::priority_queue<Completion, std::vector<Completion>, std::greater<>> completions_;

@@ -26,6 +26,7 @@ class PinnedJob : public DeviceJob {
     store.load_range(
         request.range, request.extent_count,
         [this, on_done = std::move(on_done), run = std::move(run)](Result<RangePin> pin) mutable {
+          index_read_units += pin ? pin->read_units : 0;
           if (is_cancelled()) {
             on_done();
           } else {

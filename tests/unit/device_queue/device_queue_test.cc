@@ -99,6 +99,45 @@ TEST_P(DeviceQueueRateTest, KeepsTheDeviceBusyAndItsQueueShort) {
   EXPECT_LT(measure_due_latency(), 600us + from_seconds(10.0 / GetParam()));
 }
 
+class IndexReadTest : public DeviceQueueTest {
+ protected:
+  /// Keeps `depth` reads in the queue, each of which also reads `index_read_units` of the index.
+  void start_reads(const JobTag& tag, uint32_t index_read_units, int depth) {
+    for (int index = 0; index < depth; ++index) {
+      auto job = std::make_unique<CallbackJob>([](Task on_done) { on_done(); },
+                                               [=, this] {
+                                                 ++read_counts[tag.flow];
+                                                 start_reads(tag, index_read_units, 1);
+                                               });
+      job->index_read_units = index_read_units;
+      queue->submit(tag, std::move(job));
+    }
+  }
+
+  std::map<DiskId, int> read_counts;
+};
+
+TEST_F(IndexReadTest, ASurplusFlowPaysForItsOwnAndLowersNoCapacity) {
+  open_queue(10'000);
+  start_reads({.flow = 1}, 3, 256);
+  start_reads({.flow = 2}, 0, 256);
+  simulation.run_for(2s);
+  read_counts.clear();
+  simulation.run_for(1s);
+  EXPECT_NEAR(read_counts[1], 1250, 50);
+  EXPECT_NEAR(read_counts[2], 5000, 200);
+  EXPECT_NEAR(get_capacity(), 10'000, 200);
+  EXPECT_EQ(queue->get_statistics().index_reads_per_unit, 0);
+}
+
+TEST_F(IndexReadTest, ThoseOfDueJobsAreReportedBesideTheCapacity) {
+  open_queue(10'000);
+  start_reads({.flow = 1, .deadline = process.now()}, 2, 64);
+  simulation.run_for(5s);
+  EXPECT_NEAR(queue->get_statistics().index_reads_per_unit, 2, 0.05);
+  EXPECT_NEAR(get_capacity(), 10'000, 200);
+}
+
 TEST_F(DeviceQueueTest, FollowsASaturatedDeviceThatSlowsDownAndRecovers) {
   open_queue(40'000);
   start_closed_loop({.flow = 1}, 512);

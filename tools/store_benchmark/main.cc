@@ -39,6 +39,7 @@ struct Options {
   bool migrates = false;
   bool is_sequential = false;
   bool fills_sequentially = false;
+  bool fills_in_order = false;
   bool discards_data = false;
 };
 
@@ -148,6 +149,10 @@ class Benchmark {
         put_block(first_block, std::move(on_done));
       });
       request_bytes_ = options_.block_bytes;
+    } else if (options_.fills_in_order) {
+      uint64_t block = 0;
+      run_phase("fill", block_count_, Options().depth,
+                [&](Task on_done) { put_block(block++, std::move(on_done)); });
     } else {
       std::vector<uint32_t> blocks(block_count_);
       std::iota(blocks.begin(), blocks.end(), 0);
@@ -363,6 +368,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_flag("--sequential", options.is_sequential, "Overwrite and read the blocks in order");
   app.add_flag("--sequential-fill", options.fills_sequentially,
                "Fill in order, in writes of 64 KiB");
+  app.add_flag("--ordered-fill", options.fills_in_order, "Fill in order, in writes of --block")
+      ->excludes("--sequential-fill");
   app.add_flag("--discard-data", options.discards_data,
                "Use a device in memory that keeps only the index and the end of the log");
   CLI11_PARSE(app, argument_count, arguments);

@@ -284,6 +284,7 @@ void parse_pool(TableReader& table, ClusterConfig& config) {
       from_seconds(3600 * table.get_number("deletion_retention_hours",
                                            config.deletion_retention / 1h, 0, 24 * 365));
   config.has_rebuild_reserve = table.get_boolean("rebuild_reserve", config.has_rebuild_reserve);
+  config.store_format = table.get_integer("store_format", config.store_format, 1, 2);
   table.reject_unknown_keys();
 }
 

@@ -72,6 +72,8 @@ struct ClusterConfig {
   Duration scrub_period = 7 * 24h;
   /// See `ServerConfig`.
   bool has_rebuild_reserve = true;
+  /// 2 sets `ServerConfig::migrates_store`.
+  uint32_t store_format = 1;
   /// See `ManagerConfig`.
   Duration deletion_retention = 24h;
   Duration report_delay{};

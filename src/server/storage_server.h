@@ -37,8 +37,8 @@ struct ServerConfig {
   /// Refuses new data early enough that the pool can rebuild after the loss of any one machine.
   bool has_rebuild_reserve = true;
   /// Migrates the store to format 2 once the pool's upgrade is finalized. That bounds the index's
-  /// memory and the time of a start. It is off because a write then costs more CPU time, and
-  /// admission ignores cache misses. Only tests turn it on (journal/index-on-the-device.md).
+  /// memory and the time of a start. It is off because a write then costs more CPU time. Turn
+  /// it on for stores whose index exceeds the memory (journal/index-on-the-device.md).
   bool migrates_store = false;
   IndexOptions index_options;
   /// For tests: replaces the opened store with a wrapper of it.

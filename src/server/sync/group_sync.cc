@@ -27,27 +27,30 @@ bool is_same_torn_write(const Extent& incoming, const Extent& local) {
 }  // namespace
 
 GroupSync::GroupSync(const ServerContext& context, PeerLinks& links, SyncPlan plan,
-                     std::shared_ptr<const FenceSnapshot> fences, ExtentKey start, ExtentKey end, Callbacks callbacks)
+                     std::shared_ptr<const FenceSnapshot> fences, ExtentKey start, ExtentKey end,
+                     Callbacks callbacks)
     : context_(context),
       links_(links),
       plan_(plan),
       fences_(std::move(fences)),
       callbacks_(std::move(callbacks)),
-      copier_(context, links, plan.source, std::bind_front(&GroupSync::should_replace, this)), end_(end), page_start_(start) {
+      copier_(context, links, plan.source, std::bind_front(&GroupSync::should_replace, this)),
+      end_(end),
+      page_start_(start) {
   scan_timer_.start_soon();
 }
 
 void GroupSync::load_page() {
-  pin_range(
-      context_, {.job_class = plan_.source.is_urgent ? JobClass::kRebuild : JobClass::kRebalance},
-      lifetime_.get_token(), {{plan_.source.group, page_start_, end_}, kPageExtents},
-      [this](Result<RangePin> pin) {
-        if (!pin) {
-          return finish(false);
-        }
-        page_pin_ = std::move(*pin);
-        scan_page();
-      });
+  pin_range(context_,
+            {.job_class = plan_.source.is_urgent ? JobClass::kRebuild : JobClass::kRebalance},
+            lifetime_.get_token(), {{plan_.source.group, page_start_, end_}, kPageExtents},
+            [this](Result<RangePin> pin) {
+              if (!pin) {
+                return finish(false);
+              }
+              page_pin_ = std::move(*pin);
+              scan_page();
+            });
 }
 
 void GroupSync::scan_page() {

@@ -1,5 +1,6 @@
 // Brings this server's copy of one group, or a range of it, up to date with one source, within one
-// group epoch. Pages with equal digests cost one round trip, so a repeated synchronization is cheap.
+// group epoch. Pages with equal digests cost one round trip, so a repeated synchronization is
+// cheap.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

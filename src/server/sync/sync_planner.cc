@@ -331,9 +331,9 @@ void SyncPlanner::start_sync(Entry& entry) {
     progress.retry_time = is_complete ? Time{} : context_.loop.now() + kSyncRetryDelay;
     work_timer_.start_soon();
   };
-  entry.progress.sync = std::make_unique<GroupSync>(context_, monitor_.get_links(), plan,
-                                                    entry.sources.at(plan.source.server).fences, ExtentKey{}, kLastExtentKey,
-                                                    std::move(callbacks));
+  entry.progress.sync = std::make_unique<GroupSync>(
+      context_, monitor_.get_links(), plan, entry.sources.at(plan.source.server).fences,
+      ExtentKey{}, kLastExtentKey, std::move(callbacks));
 }
 
 void SyncPlanner::start_last_step(GroupId group, Entry& entry) {

@@ -30,7 +30,6 @@ With the membership planner, the margin first failed two tests: a window at 99.7
 other tests then failed, which pass at 7165d82 without the planner: `CompactionOfANearlyFullPool` (26 of 1,524 windows), `SpreadsOverCoordinators*` (a stall of 1.11 s) and `IsReportedAndEvicted/0` (a wrong cause).
 Reverting the other changes of this entry altered none of the three. The margin was therefore restored, and its two failures were traced instead ([the unreported miss](unmet-detection.md)).
 Two of the three that it hides have fixes of their own ([the checkpoint](SPACE-33-checkpoint-stall.md), [the cause](qos-network.md)). Commit aff19567 fixes the redirection's stall: abandoned reads stayed queued ahead of their repetitions. Without the margin, it lowered the seeds with a stall over 1 s from 5 to 1 of 16.
-The whole suite has not run it, so it is only in the history.
 The margin had no run on real processes.
 
 | One process stops for 400 ms | Closed loops' windows met, % | Paced disks' | Greedy units/s | Lowest greedy disk, against the mean |

@@ -1,5 +1,7 @@
 #include "server/device/index_access.h"
 
+#include "server/layers/layer_overlay.h"
+
 namespace flowdisk {
 namespace {
 
@@ -12,24 +14,37 @@ struct PartCheck {
   Callback<bool(size_t, ByteRange)> predicate;
   Callback<void(bool)> on_done;
   size_t range_index = 0;
+  /// Of the next part, for the first of its spans. Each may be shorter than its predecessor.
+  std::vector<RangePin> pins;
 };
 
-/// `pin`, if any, is of the first remaining range.
-void continue_check(const std::shared_ptr<PartCheck>& check, std::optional<RangePin> pin) {
-  for (; check->range_index < check->ranges.size(); pin.reset()) {
+void continue_check(const std::shared_ptr<PartCheck>& check) {
+  while (check->range_index < check->ranges.size()) {
     StoredRange& next = check->ranges[check->range_index];
-    const PinRequest request = create_pin_request(next);
-    pin = pin ? pin : check->context.store.try_pin_range(request.range, request.extent_count);
-    if (!pin) {
+    const ByteRange part =
+        check->pins.empty() ? next.range : clip_to_pin(next.range, check->pins.back());
+    const LayerSpans spans = list_visible_spans(
+        {next.disk, kMaxLayer}, check->context.access.get_layers().create_view(next.disk));
+    if (check->pins.size() < spans.size()) {
+      const PinRequest request{spans[check->pins.size()].get_keys(next.group, strip_layer(part)),
+                               kMaxPinExtentCount};
+      if (auto pin = check->context.store.try_pin_range(request.range, request.extent_count)) {
+        check->pins.push_back(std::move(*pin));
+        continue;
+      }
       return submit_load(check->context, check->tag, check->owner, request,
                          [check](const Result<RangePin>& loaded) {
-                           loaded ? continue_check(check, *loaded) : check->on_done(false);
+                           if (!loaded) {
+                             return check->on_done(false);
+                           }
+                           check->pins.push_back(*loaded);
+                           continue_check(check);
                          });
     }
-    const ByteRange part = clip_to_pin(next.range, *pin);
     if (!check->predicate(check->range_index, part)) {
       return check->on_done(false);
     }
+    check->pins.clear();
     next.range = remove_prefix(next.range, part);
     check->range_index += next.range.length == 0 ? 1 : 0;
   }
@@ -62,8 +77,7 @@ void check_pinned_parts(const ServerContext& context, const JobTag& tag, std::we
                         std::vector<StoredRange> ranges,
                         Callback<bool(size_t, ByteRange)> predicate, Callback<void(bool)> on_done) {
   continue_check(std::make_shared<PartCheck>(context, tag, std::move(owner), std::move(ranges),
-                                             std::move(predicate), std::move(on_done)),
-                 std::nullopt);
+                                             std::move(predicate), std::move(on_done)));
 }
 
 }  // namespace flowdisk

@@ -22,7 +22,7 @@ void pin_range(const ServerContext& context, const JobTag& tag, std::weak_ptr<vo
 /// Passes the consecutive parts of each of `ranges` to `predicate`, under a pin and with the
 /// range's index, until it returns false. `on_done` gets true if it has accepted all. Both run
 /// inside this call as far as the ranges are cached. A range of up to `kMaxFragmentBytes` is one
-/// part.
+/// part. The pin covers every layer of the disk and of its ancestors.
 void check_pinned_parts(const ServerContext& context, const JobTag& tag, std::weak_ptr<void> owner,
                         std::vector<StoredRange> ranges,
                         Callback<bool(size_t range_index, ByteRange part)> predicate,

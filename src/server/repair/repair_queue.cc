@@ -104,10 +104,12 @@ void RepairQueue::summarize_unrepaired_data() {
     for (const Extent& extent : repair.unrepaired_extents) {
       summary.byte_count += extent.range.length;
     }
-    const Striping striping(chunk.disk, map.groups_size(), map.stripe_bytes());
-    summary.first_offset = std::min(
-        summary.first_offset,
-        striping.get_disk_offset(chunk.group, repair.unrepaired_extents.front().range.offset));
+    const Striping striping(context_.access.get_layers().get_placement_seed(chunk.disk),
+                            map.groups_size(), map.stripe_bytes());
+    summary.first_offset =
+        std::min(summary.first_offset,
+                 striping.get_disk_offset(
+                     chunk.group, strip_layer(repair.unrepaired_extents.front().range).offset));
     summary.awaited_servers.insert(repair.silent_servers.begin(), repair.silent_servers.end());
   }
   unrepaired_data_.Clear();

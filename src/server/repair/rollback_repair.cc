@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "server/layers/lacked_write.h"
 #include "server/requests/extent_merge.h"
 
 namespace flowdisk {
@@ -16,12 +17,6 @@ bool may_be_merged_over(const Extent& offered, const Extent& local) {
 }
 
 }  // namespace
-
-bool lacks_write(const Extent& complete, const Extent& confirmed) {
-  // A complete member omits a tombstone where it reads as zeros.
-  return confirmed.version > complete.version &&
-         (confirmed.kind != ExtentKind::kZero || complete.kind != ExtentKind::kZero);
-}
 
 void report_rollback(const ServerContext& context, GroupId group, DiskId disk) {
   if (context.rollbacks.detection_times.insert_or_assign(disk, context.loop.now()).second) {
@@ -41,8 +36,14 @@ std::vector<Extent> list_rolled_back_versions(const ServerContext& context, Grou
     return {};
   }
   std::vector<Extent> extents = list_versions(context.store, group, complete.disk, complete.range);
+  // A complete member omits a tombstone where it reads as zeros.
+  const bool is_zero =
+      complete.kind == ExtentKind::kZero &&
+      (complete.version != Version{} ||
+       !context.access.get_layers().has_lower_layers(complete.disk, complete.range));
   std::erase_if(extents, [&](const Extent& local) {
-    return local.is_in_doubt || local.is_torn || !lacks_write(complete, local);
+    return local.is_in_doubt || local.is_torn || local.version <= complete.version ||
+           (is_zero && local.kind == ExtentKind::kZero);
   });
   return extents;
 }
@@ -73,17 +74,19 @@ bool RollbackRepair::handle_offer(ServerId sender, const pb::GroupEpoch& group,
 }
 
 bool RollbackRepair::check_extent(GroupId group, const Extent& offered) {
-  const bool is_complete = context_.maps.find_own_member(group)->state() == pb::Member::COMPLETE;
-  const auto is_missing = [&](const Extent& local) {
-    if (!is_complete) {
-      return offered.version > local.version;
-    }
-    if (lacks_write(local, offered) && !may_be_merged_over(offered, local)) {
+  if (context_.maps.find_own_member(group)->state() != pb::Member::COMPLETE) {
+    return !list_outdated_ranges(context_, group, offered).empty();
+  }
+  const std::vector<ByteRange> ranges = list_lacked_ranges(context_, group, offered);
+  const auto proves_rollback = [&](const Extent& local) {
+    return !may_be_merged_over(offered, local);
+  };
+  for (const ByteRange range : ranges) {
+    if (!select_ranges(context_.store, group, offered.disk, range, proves_rollback).empty()) {
       report_rollback(context_, group, offered.disk);
     }
-    return lacks_write(local, offered);
-  };
-  return !select_ranges(context_.store, group, offered.disk, offered.range, is_missing).empty();
+  }
+  return !ranges.empty();
 }
 
 void RollbackRepair::start_copy(const CopySource& source, const Extent& offered) {
@@ -96,10 +99,13 @@ void RollbackRepair::start_copy(const CopySource& source, const Extent& offered)
       });
   if (offered.kind != ExtentKind::kData) {
     copier->store_extent(offered, {});
+    context_.access.get_layers().report_write(location);
   } else if (copiers_.size() < kMaxCopyCount && !copiers_.contains(location)) {
     (copiers_[location] = std::move(copier))
-        ->copy_range(offered.disk, offered.range,
-                     [this, location](CopyResult) { copiers_.erase(StoredRange(location)); });
+        ->copy_range(offered.disk, offered.range, [this, location](CopyResult) {
+          context_.access.get_layers().report_write(location);
+          copiers_.erase(StoredRange(location));
+        });
   }
 }
 

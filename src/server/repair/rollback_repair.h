@@ -10,14 +10,12 @@
 
 namespace flowdisk {
 
-/// Returns true if a complete member whose state is `complete` lacks the write `confirmed`.
-bool lacks_write(const Extent& complete, const Extent& confirmed);
-
 /// Makes status name `disk`, of which this server's full copy has lacked an acknowledged write.
 void report_rollback(const ServerContext& context, GroupId group, DiskId disk);
 
 /// Returns the confirmed versions in this store that a complete member cannot lack, if `complete`
-/// is its state of that range, unless it was rolled back.
+/// is its state of that range, unless it was rolled back. With layers, it may also have omitted or
+/// collected them, which it decides at the offer.
 std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
                                               const Extent& complete);
 
@@ -30,8 +28,8 @@ class RollbackRepair {
   RollbackRepair(const ServerContext& context, PeerLinks& links);
 
  private:
-  /// Pinned. Starts to copy `offered` from `sender`. Returns true if the store lacks a part of it,
-  /// and the sender must repeat the offer.
+  /// Pinned in all layers. Starts to copy `offered` from `sender`. Returns true if the store lacks
+  /// a part of it, and the sender must repeat the offer.
   bool handle_offer(ServerId sender, const pb::GroupEpoch& group, const Extent& offered);
   /// Returns true if the store lacks a part of `offered`.
   bool check_extent(GroupId group, const Extent& offered);

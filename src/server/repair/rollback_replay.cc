@@ -6,6 +6,7 @@
 #include "protocol/session_codec.h"
 #include "protocol/write_replay.h"
 #include "server/device/index_access.h"
+#include "server/layers/lacked_write.h"
 #include "server/repair/rollback_repair.h"
 #include "server/requests/extent_merge.h"
 
@@ -32,24 +33,25 @@ Result<> validate_write(const Extent& write, Session session) {
   return {};
 }
 
-/// Pinned. Returns false if the store has no room.
+/// Pinned in all layers. Returns false if the store has no room.
 bool apply_write(const ServerContext& context, GroupId group, const Extent& write) {
   const pb::Member& member = *context.maps.find_own_member(group);
   // As for the original request, only such a member may omit a tombstone over zeros.
   const bool is_sparse = member.state() == pb::Member::COMPLETE &&
                          !context.maps.get_map().groups(static_cast<int>(group)).needs_tombstones();
-  const auto should_replace = [&](const Extent& local) {
-    if (is_full_copy(member) && lacks_write(local, write)) {
-      report_rollback(context, group, write.disk);
-    }
-    return is_sparse ? lacks_write(local, write) : write.version > local.version;
-  };
+  const std::vector<ByteRange> lacked_ranges = list_lacked_ranges(context, group, write);
+  if (is_full_copy(member) && !lacked_ranges.empty()) {
+    report_rollback(context, group, write.disk);
+  }
+  const auto is_older = [&](const Extent& local) { return write.version > local.version; };
   return std::ranges::all_of(
-      select_ranges(context.store, group, write.disk, write.range, should_replace),
+      is_sparse ? lacked_ranges : list_outdated_ranges(context, group, write),
       [&](ByteRange range) {
         Extent part = write;
         part.range = range;
-        return merge_extent(context.store, group, part, {}, should_replace);
+        context.access.get_layers().raise_top_layer(write.disk, get_layer(range));
+        context.access.get_layers().report_write({group, write.disk, range});
+        return merge_extent(context.store, group, part, {}, is_older);
       });
 }
 

@@ -4,13 +4,13 @@
 
 #include "server/device/callback_job.h"
 #include "server/device/index_access.h"
-#include "server/requests/extent_merge.h"
+#include "server/layers/extent_page.h"
 
 namespace flowdisk {
 namespace {
 
 constexpr Duration kMaxStepInterval = 1s;
-/// The tombstones and empty groups that one step may skip.
+/// The tombstones, and ends of layers and groups, that one step may skip.
 constexpr int kMaxSkipCount = 1024;
 /// A pass is planned to leave this share of the period for delays.
 constexpr double kSlackShare = 0.1;
@@ -45,27 +45,31 @@ Duration Scrubber::get_reported_delay() const {
 
 std::optional<Extent> Scrubber::take_next_extent(const RangePin& pin) {
   std::optional<Extent> found;
-  ExtentKey next = pin.range.end;
-  context_.store.visit_extents(group_, position_, pin.range.end, [&](Extent extent) {
+  const DiskId disk = pin.range.start.disk;
+  const ByteRange range = get_layered_range(pin.range);
+  position_ = {disk, range.end()};
+  context_.store.visit_extents(group_, {disk, range.offset}, position_, [&](Extent extent) {
     if (extent.kind != ExtentKind::kZero) {
       extent.range.length = std::min(extent.range.length, kMaxFragmentBytes);
       found = extent;
     }
-    next = {extent.disk, extent.range.end()};
+    position_.offset = extent.range.end();
     return false;
   });
-  position_ = next;
-  if (!found && next == kLastExtentKey) {
-    group_ = (group_ + 1) % context_.maps.get_map().groups_size();
-    position_ = {};
-  }
   return found;
 }
 
 void Scrubber::find_next_extent(int skip_count, std::optional<RangePin> pin) {
   const bool is_empty = context_.store.get_space_usage().used_bytes == 0;
   for (; !is_empty && skip_count < kMaxSkipCount; ++skip_count, pin.reset()) {
-    const PinRequest request{{group_, position_, kLastExtentKey}};
+    const std::optional<KeyRange> keys =
+        pin ? pin->range : find_next_layer(context_.store, group_, position_);
+    if (!keys) {
+      group_ = (group_ + 1) % context_.maps.get_map().groups_size();
+      position_ = {};
+      continue;
+    }
+    const PinRequest request{*keys};
     pin = pin ? pin : context_.store.try_pin_range(request.range, request.extent_count);
     if (!pin) {
       return submit_load(context_, {.job_class = get_job_class()}, lifetime_.get_token(), request,

@@ -16,7 +16,7 @@ class Scrubber {
 
  private:
   void renew_log();
-  /// `pin`, if any, starts at the position.
+  /// `pin`, if any, is of the first layer from the position on.
   void find_next_extent(int skip_count, std::optional<RangePin> pin);
   /// Advances the position past one extent, or to the end of `pin`. Omits a tombstone.
   std::optional<Extent> take_next_extent(const RangePin& pin);
@@ -28,6 +28,7 @@ class Scrubber {
   RepairQueue& repairs_;
   const Duration period_;
   GroupId group_;
+  /// Layered.
   ExtentKey position_;
   uint64_t scrubbed_bytes_ = 0;
   /// When the next step should start.

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kLoadRetryDelay = 100ms;
 constexpr size_t kRevocationPageSize = 1024;
+/// A snapshot's reader may end without a revocation. One that continues opens its session again.
+constexpr Duration kReaderTimeout = 600s;
 
 std::string make_revocation_key(uint64_t sequence) {
   return fmt::format("{}{:020}", kRevocationPrefix, sequence);
@@ -31,7 +33,7 @@ uint64_t parse_sequence(std::string_view key) {
 }  // namespace
 
 AccessControl::AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store)
-    : metadata_(metadata), store_(store), poll_timer_(loop, [this] { poll(); }) {}
+    : loop_(loop), metadata_(metadata), store_(store), poll_timer_(loop, [this] { poll(); }) {}
 
 void AccessControl::start(uint32_t restore_epoch) {
   // A restored backup may have earlier revocations that this server has never read.
@@ -45,12 +47,13 @@ void AccessControl::start(uint32_t restore_epoch) {
 Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::string& host_name) {
   const DiskId disk = request.disk();
   const Session session = decode_session(request.session());
-  if (!verify_attachment_token(request.token(), secret_, disk, session.attach_epoch, host_name)) {
+  if (!verify_attachment_token(request.token(), secret_, disk, session.attach_epoch, host_name,
+                               request.view())) {
     return make_error(ErrorCode::kPermissionDenied, "the attachment token is invalid");
   }
   const Session fence = store_.get_fence(disk);
   if (is_enforced(SafetyRule::kCheckFence)) {
-    if (session.attach_epoch < revocations_.get_minimum_attach_epoch(disk)) {
+    if (revocations_.is_revoked(disk, session.attach_epoch, request.view())) {
       return make_error(ErrorCode::kPermissionDenied, "attach epoch {} is revoked",
                         session.attach_epoch);
     }
@@ -60,10 +63,76 @@ Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::
                         fence.counter);
     }
   }
-  history_.raise_fence(disk, session);
-  first_sessions_.try_emplace(disk, session);
-  owners_[disk] = {session.attach_epoch, host_name};
+  if (request.view().is_read_only() && request.view().ancestors().empty()) {
+    return make_error(ErrorCode::kPermissionDenied, "the read-only view has no snapshot");
+  }
+  if (!is_view_intact(disk, request.view())) {
+    return make_error(ErrorCode::kPermissionDenied, "the disk or its snapshot is deleted");
+  }
+  if (request.view().is_read_only()) {
+    reader_open_times_.emplace_back(loop_.now(), disk);
+  } else {
+    history_.raise_fence(disk, session);
+    first_sessions_.try_emplace(disk, session);
+    merge_layers(request);
+  }
+  owners_[disk] = {session.attach_epoch, host_name,
+                   request.has_view() ? std::make_unique<pb::DiskView>(request.view()) : nullptr};
   return {};
+}
+
+void AccessControl::merge_layers(const pb::OpenRequest& request) {
+  if (request.watermark() > 0 && request.watermark() <= kMaxSequence) {
+    history_.advance_watermark(request.disk(),
+                               {decode_session(request.session()), request.watermark()});
+  }
+  pb::LayerState state;
+  state.set_top_layer(request.top_layer());
+  state.set_sealed_layer(request.sealed_layer());
+  *state.mutable_ancestors() = request.view().ancestors();
+  get_layers().merge_state(request.disk(), state);
+}
+
+void AccessControl::drop_expired_readers() {
+  for (; !reader_open_times_.empty() &&
+         loop_.now() - reader_open_times_.front().first >= kReaderTimeout;
+       reader_open_times_.pop_front()) {
+    owners_.erase(reader_open_times_.front().second);
+  }
+}
+
+bool AccessControl::is_view_intact(DiskId disk, const pb::DiskView& view) const {
+  const LayerRegistry& layers = history_.get_layers();
+  const auto is_lost = [&](const pb::SnapshotId& snapshot) {
+    return is_deleted(snapshot.disk()) ||
+           is_released(layers.get_table(snapshot.disk()), static_cast<LayerId>(snapshot.layer()));
+  };
+  return !is_released(layers.get_table(disk), kMaxLayer) &&
+         std::ranges::none_of(view.ancestors(), is_lost) &&
+         std::ranges::none_of(view.change_base(), is_lost);
+}
+
+const pb::DiskView& AccessControl::get_view(DiskId disk) const {
+  return owners_.at(disk).get_view();
+}
+
+IoStatus AccessControl::check_request(const IoRequest& request,
+                                      const std::string& host_name) const {
+  if (const IoStatus status = check_session(request.disk, request.session, host_name);
+      status != IoStatus::kOk) {
+    return status;
+  }
+  const pb::DiskView& view = get_view(request.disk);
+  const pb::LayerTable& table = history_.get_layers().get_table(request.disk);
+  if (view.ancestors().empty() && table.sealed_layer() == 0 && table.released().empty()) {
+    return IoStatus::kOk;
+  }
+  if (!is_view_intact(request.disk, view) ||
+      (view.is_read_only() && changes_data(request.operation))) {
+    return IoStatus::kFenced;
+  }
+  // A read that was sent before the seal is repeated in the top layer.
+  return get_layer(request.offset) < table.sealed_layer() ? IoStatus::kRetryLater : IoStatus::kOk;
 }
 
 IoStatus AccessControl::check_session(DiskId disk, Session session,
@@ -73,9 +142,9 @@ IoStatus AccessControl::check_session(DiskId disk, Session session,
     return IoStatus::kFenced;
   }
   const auto owner = owners_.find(disk);
-  const bool is_open = owner != owners_.end() && session <= fence &&
-                       owner->second.attach_epoch == session.attach_epoch &&
-                       owner->second.host_name == host_name;
+  const bool is_open =
+      owner != owners_.end() && (session <= fence || owner->second.get_view().is_read_only()) &&
+      owner->second.attach_epoch == session.attach_epoch && owner->second.host_name == host_name;
   return is_open ? IoStatus::kOk : IoStatus::kNotOpen;
 }
 
@@ -96,6 +165,7 @@ std::string AccessControl::get_owner_name(DiskId disk) const {
 }
 
 void AccessControl::poll() {
+  drop_expired_readers();
   if (!secret_.empty()) {
     read_revocations();
     return;
@@ -151,7 +221,7 @@ void AccessControl::apply_revocation(const pb::Revocation& revocation) {
   revocations_.add_revocation(revocation);
   if (const auto owner = owners_.find(disk);
       owner != owners_.end() &&
-      owner->second.attach_epoch < revocations_.get_minimum_attach_epoch(disk)) {
+      revocations_.is_revoked(disk, owner->second.attach_epoch, owner->second.get_view())) {
     owners_.erase(owner);
   }
 }

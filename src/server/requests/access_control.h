@@ -3,6 +3,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+#include <memory>
 #include <string>
 
 #include "base/lifetime.h"
@@ -30,10 +32,15 @@ class AccessControl {
   /// `ErrorCode::kConflict` if another session owns the disk.
   Result<> open_session(const pb::OpenRequest& request, const std::string& host_name);
   /// Returns the first, and so the lowest, session of `disk` that this process has authorized.
-  /// Requires a successful `open_session` of `disk`.
+  /// Requires a successful `open_session` of `disk` that is not read-only.
   Session get_first_session(DiskId disk) const { return first_sessions_.at(disk); }
   /// Returns `kOk`, `kNotOpen` or `kFenced`.
   IoStatus check_session(DiskId disk, Session session, const std::string& host_name) const;
+  /// Also checks the request's layer, which may be `kRetryLater`, and the session's view.
+  IoStatus check_request(const IoRequest& request, const std::string& host_name) const;
+  /// Returns the view of the session that `check_session` accepts for `disk`. Valid until the next
+  /// call that is not const.
+  const pb::DiskView& get_view(DiskId disk) const;
   bool is_deleted(DiskId disk) const { return revocations_.is_purged(disk); }
   const RevocationTable& get_revocations() const { return revocations_; }
   /// Returns the sequence number of the latest revocation that has been applied, or 0.
@@ -43,18 +50,28 @@ class AccessControl {
   /// Returns an empty string unless a host has opened the disk on this process, and still may.
   std::string get_owner_name(DiskId disk) const;
   SessionHistory& get_history() { return history_; }
+  LayerRegistry& get_layers() { return history_.get_layers(); }
 
  private:
   struct Owner {
     uint32_t attach_epoch = 0;
     std::string host_name;
+    /// Null for the default.
+    std::unique_ptr<const pb::DiskView> view;
+
+    const pb::DiskView& get_view() const { return view ? *view : pb::DiskView::default_instance(); }
   };
 
+  /// Returns false if the disk, or a snapshot of `view`, has been deleted.
+  bool is_view_intact(DiskId disk, const pb::DiskView& view) const;
+  void merge_layers(const pb::OpenRequest& request);
+  void drop_expired_readers();
   void poll();
   void read_revocations();
   void handle_revocations(const std::vector<MetadataEntry>& entries);
   void apply_revocation(const pb::Revocation& revocation);
 
+  EventLoop& loop_;
   MetadataStore& metadata_;
   BlockStore& store_;
   SessionHistory history_{store_};
@@ -66,6 +83,8 @@ class AccessControl {
   absl::flat_hash_map<DiskId, Owner> owners_;
   /// Unlike `owners_`, it keeps the disks whose sessions are revoked.
   absl::flat_hash_map<DiskId, Session> first_sessions_;
+  /// When each read-only session was opened, ascending.
+  std::deque<std::pair<Time, DiskId>> reader_open_times_;
   RevocationTable revocations_{store_, history_};
   Timer poll_timer_;
   Lifetime lifetime_;

@@ -94,8 +94,8 @@ bool has_room(const BlockStore& store, GroupId group, const Extent& extent,
 }  // namespace
 
 bool is_valid_range(ByteRange range) {
-  return range.length > 0 && range.length <= kMaxDiskBytes &&
-         range.offset <= kMaxDiskBytes - range.length &&
+  return range.length > 0 && range.length <= kMaxDiskBytes && get_layer(range) <= kMaxLayer &&
+         strip_layer(range).offset <= kMaxDiskBytes - range.length &&
          (range.offset | range.length) % kSectorBytes == 0;
 }
 
@@ -254,7 +254,8 @@ void encode_key(ExtentKey key, pb::ExtentKey* message) {
 }
 
 ExtentKey decode_key(const pb::ExtentKey& message) {
-  return {message.disk(), std::min(message.offset(), kMaxDiskBytes) / kSectorBytes * kSectorBytes};
+  constexpr uint64_t kMaxOffset = (kMaxLayer + 1) * kMaxDiskBytes;
+  return {message.disk(), std::min(message.offset(), kMaxOffset) / kSectorBytes * kSectorBytes};
 }
 
 }  // namespace flowdisk

@@ -18,7 +18,7 @@ using RangeList = absl::InlinedVector<ByteRange, 2>;
 /// A never-written range is passed as a `kZero` extent with the default version.
 using ExtentPredicate = absl::FunctionRef<bool(const Extent&)>;
 
-/// Returns true if `range` is sector-aligned, not empty and inside the largest disk.
+/// Returns true if `range` is sector-aligned, not empty and inside one layer.
 bool is_valid_range(ByteRange range);
 /// Returns true if `incoming` is newer than `local`, or restores its lost data.
 bool is_newer_extent(const Extent& incoming, const Extent& local);

@@ -2,11 +2,15 @@
 
 #include "base/safety_rule.h"
 #include "placement/merge.h"
+#include "placement/pool_version.h"
 #include "placement/unused_epoch.h"
 #include "protocol/session_codec.h"
 #include "server/device/index_access.h"
+#include "server/layers/request_layers.h"
+#include "server/requests/block_status.h"
 #include "server/requests/extent_merge.h"
 #include "server/requests/merged_read.h"
+#include "server/requests/read_assembly.h"
 #include "server/storage_server.h"
 
 namespace flowdisk {
@@ -73,6 +77,9 @@ class IoService::Job final : public PinnedJob {
         arrival_time_(service.context_.loop.now()),
         remaining_range_(get_range()),
         data_(std::move(data)) {
+    if (request.operation == Operation::kBlockStatus) {
+      block_status_ = std::make_unique<BlockStatusBuilder>(request);
+    }
     if (request.hints.follows_silence) {
       connection->lease_start_time = arrival_time_;
     }
@@ -89,8 +96,7 @@ class IoService::Job final : public PinnedJob {
         arrival_time_(previous.arrival_time_),
         lease_start_time_(previous.lease_start_time_),
         remaining_range_(previous.remaining_range_),
-        allocated_ranges_(std::move(previous.allocated_ranges_)),
-        status_extent_count_(previous.status_extent_count_) {}
+        block_status_(std::move(previous.block_status_)) {}
 
   /// Returns the cause for which the request is refused now, or `kOk`.
   IoStatus check_request() const {
@@ -100,6 +106,9 @@ class IoService::Job final : public PinnedJob {
                ? IoStatus::kRetryLater
                : service_.check_request(request_, connection.host_name);
   }
+
+  /// Requires that `check_request` succeeds.
+  void select_layers() { layers_ = RequestLayers(service_.context_.access, request_); }
 
   /// A block status is also a host's probe of its ownership, which no evicted server may answer.
   bool check_lease() {
@@ -124,10 +133,10 @@ class IoService::Job final : public PinnedJob {
     return tag;
   }
 
-  /// Requires that `check_request` succeeds.
+  /// Requires that `check_request` succeeds, and `select_layers`.
   bool needs_other_servers() const {
     const MapReplica& maps = service_.context_.maps;
-    return !changes_data(request_.operation) &&
+    return !changes_data(request_.operation) && !layers_.get_spans().empty() &&
            maps.find_own_member(request_.group)->state() != pb::Member::COMPLETE &&
            list_merged_servers(maps.get_map().groups(request_.group)).size() > 1;
   }
@@ -136,7 +145,7 @@ class IoService::Job final : public PinnedJob {
   void start_merged_read(Task on_done) {
     on_done_ = std::move(on_done);
     merged_read_ = std::make_unique<MergedRead>(service_.context_, service_.monitor_.get_links(),
-                                                request_, arrival_time_,
+                                                request_, layers_.get_spans(), arrival_time_,
                                                 std::bind_front(&Job::complete_merged_read, this));
   }
 
@@ -151,8 +160,7 @@ class IoService::Job final : public PinnedJob {
       status_ = IoStatus::kCreditGranted;
       return on_done();
     }
-    run_pinned(store_, create_pin_request({request_.group, request_.disk, remaining_range_}),
-               std::move(on_done), std::bind_front(&Job::run_step, this));
+    pin_layers(remaining_range_, std::move(on_done));
   }
 
   void finish() override {
@@ -188,15 +196,24 @@ class IoService::Job final : public PinnedJob {
   /// May destroy this job.
   void complete() { std::exchange(on_done_, nullptr)(); }
 
-  /// A trim or block status takes one job for each pin, so that each step is checked and scheduled.
-  void run_step(Result<RangePin> pin, Task on_done) {
-    on_done_ = std::move(on_done);
-    if (!pin) {
-      return complete();
+  /// Pins a prefix of `range` in the remaining spans, and runs a step on it.
+  void pin_layers(ByteRange range, Task on_done) {
+    if (layers_.pin_cached_spans(store_, range)) {
+      on_done_ = std::move(on_done);
+      return run_step(range);
     }
-    pin_ = std::move(*pin);
-    const ByteRange range = clip_to_pin(remaining_range_, pin_);
-    remaining_range_ = remove_prefix(remaining_range_, range);
+    run_pinned(store_, layers_.create_pin_request(range), std::move(on_done),
+               [this, range](Result<RangePin> pin, Task on_run) mutable {
+                 if (!pin) {
+                   return on_run();
+                 }
+                 layers_.add_pin(std::move(*pin), range);
+                 pin_layers(range, std::move(on_run));
+               });
+  }
+
+  /// A trim or block status takes one job for each step, so that each is checked and scheduled.
+  void run_step(ByteRange range) {
     status_ = IoStatus::kOk;
     if (request_.operation == Operation::kRead) {
       read_data();
@@ -211,11 +228,6 @@ class IoService::Job final : public PinnedJob {
     status_.reset();
     has_next_step_ = true;
     complete();
-  }
-
-  RangeList list_allocated_ranges(ByteRange range) const {
-    return select_ranges(store_, request_.group, request_.disk, range,
-                         [](const Extent& extent) { return extent.kind != ExtentKind::kZero; });
   }
 
   /// A drive may retry a bad sector for many seconds, and not every pool can evict its server.
@@ -235,43 +247,50 @@ class IoService::Job final : public PinnedJob {
   void read_data() {
     read_timer_.emplace(service_.context_.loop, [this] { redirect_late_read(); });
     read_timer_->start_after(kDeviceReadTimeout);
-    const bool is_rechecking =
-        store_.has_unconfirmed_errors(request_.group, request_.disk, get_range());
-    store_.recheck_errors(request_.group, request_.disk, get_range());
-    store_.read(
-        request_.group, request_.disk, get_range(), [this, is_rechecking](Result<Buffer> data) {
-          read_timer_.reset();
-          if (data) {
-            result_ = Payload::create(std::move(*data));
-          } else {
-            const bool is_repairable =
-                service_.repairs_.add_awaited_range(request_.group, request_.disk, get_range());
-            // An in-doubt repair defers a lost sector, so that other fragments do not wait for it.
-            const bool must_wait =
-                (request_.flags & kIoFlagRepairRead) != 0
-                    ? has_torn_extent(store_, request_.group, request_.disk, get_range())
-                    : is_repairable || is_rechecking;
-            status_ = must_wait ? IoStatus::kRetryLater : IoStatus::kCorrupt;
-          }
-          complete();
-        });
+    read_parts_ = layers_.list_read_parts(store_, get_range());
+    pending_part_count_ = read_parts_.size();
+    for (const StoredRange& part : read_parts_) {
+      const bool is_rechecking = store_.has_unconfirmed_errors(part.group, part.disk, part.range);
+      store_.recheck_errors(part.group, part.disk, part.range);
+      store_.read(part.group, part.disk, part.range,
+                  [this, &part, is_rechecking](Result<Buffer> data) {
+                    complete_part(part, std::move(data), is_rechecking);
+                  });
+    }
+  }
+
+  void complete_part(const StoredRange& part, Result<Buffer> data, bool is_rechecking) {
+    if (data) {
+      assembly_.add_part(strip_layer(part.range), std::move(*data));
+    } else {
+      const bool is_repairable =
+          service_.repairs_.add_awaited_range(part.group, part.disk, part.range);
+      // An in-doubt repair defers a lost sector, so that other fragments do not wait for it.
+      const bool must_wait = (request_.flags & kIoFlagRepairRead) != 0
+                                 ? has_torn_extent(store_, part.group, part.disk, part.range)
+                                 : is_repairable || is_rechecking;
+      status_ = must_wait || status_ == IoStatus::kRetryLater ? IoStatus::kRetryLater
+                                                              : IoStatus::kCorrupt;
+    }
+    if (--pending_part_count_ == 0) {
+      read_timer_.reset();
+      if (status_ == IoStatus::kOk) {
+        result_ = Payload::create(assembly_.take_data());
+      }
+      complete();
+    }
   }
 
   void read_block_status(ByteRange range) {
-    uint64_t end = range.end();
-    store_.visit_extents(request_.group, {request_.disk, range.offset}, {request_.disk, end},
-                         [&](const Extent& extent) {
-                           if (++status_extent_count_ > get_max_status_count()) {
-                             end = extent.range.offset;
-                           } else if (extent.kind != ExtentKind::kZero) {
-                             append_range(allocated_ranges_, extent.range);
-                           }
-                           return end == range.end();
-                         });
-    if (end == range.end() && remaining_range_.length > 0) {
+    const ExtentList extents =
+        layers_.list_visible_page(store_, range, block_status_->count_remaining_extents() + 1);
+    remaining_range_ = remove_prefix(remaining_range_, range);
+    if (block_status_->add_extents(extents, strip_layer(range).end(),
+                                   layers_.get_first_owned_layer()) &&
+        remaining_range_.length > 0) {
       return continue_in_next_step();
     }
-    complete_block_status(std::move(allocated_ranges_), end);
+    complete_block_status();
   }
 
   void complete_merged_read(MergedRead::Outcome outcome) {
@@ -287,29 +306,14 @@ class IoService::Job final : public PinnedJob {
       result_ = Payload::create(status_ == IoStatus::kOk ? std::move(outcome.data) : Buffer());
       return complete();
     }
-    RangeList ranges(outcome.allocated_ranges.begin(), outcome.allocated_ranges.end());
-    if (ranges.size() > get_max_status_count()) {
-      outcome.scan_end = ranges[get_max_status_count()].offset;
-      ranges.resize(get_max_status_count());
-    }
-    complete_block_status(std::move(ranges), outcome.scan_end);
+    block_status_->add_extents(outcome.extents, outcome.scan_end, layers_.get_first_owned_layer());
+    complete_block_status();
   }
 
-  bool allows_partial_status() const { return (request_.flags & kIoFlagPartialStatus) != 0; }
-
-  size_t get_max_status_count() const {
-    return allows_partial_status() ? kMaxPartialStatusExtents
-                                   : kMaxFragmentBytes / sizeof(ByteRange) - 1;
-  }
-
-  /// `ranges` are the allocated ones before `end`.
-  void complete_block_status(RangeList ranges, uint64_t end) {
-    if (end < get_range().end()) {
-      // Without `kPartial`, the host takes the remainder as a range that may hold data.
-      ranges.push_back({end, get_range().end() - end});
-      status_ = allows_partial_status() ? IoStatus::kPartial : IoStatus::kOk;
-    }
-    result_ = Payload::create(Buffer::copy_from(std::as_bytes(std::span(ranges))));
+  void complete_block_status() {
+    auto [status, data] = block_status_->finish();
+    status_ = status;
+    result_ = Payload::create(std::move(data));
     complete();
   }
 
@@ -322,11 +326,12 @@ class IoService::Job final : public PinnedJob {
         .is_in_doubt = true,
         .has_history = true};
     if (extent.kind == ExtentKind::kZero && can_omit_tombstone()) {
-      const RangeList ranges = list_allocated_ranges(range);
-      extent.range = ranges.empty() ? ByteRange{}
-                                    : ByteRange{ranges.front().offset,
-                                                ranges.back().end() - ranges.front().offset};
+      extent.range = layers_.find_allocated_range(store_, range);
     }
+    remaining_range_ = remove_prefix(remaining_range_, range);
+    LayerRegistry& registry = service_.context_.access.get_layers();
+    // The next session must not write beneath this extent.
+    registry.raise_top_layer(request_.disk, get_layer(range));
     service_.context_.access.get_history().advance_watermark(
         request_.disk, {request_.session, request_.watermark});
     const Version earlier_version =
@@ -353,6 +358,9 @@ class IoService::Job final : public PinnedJob {
       } else {
         service_.tombstone_sweeper_.request_sweep(request_.group);
       }
+    }
+    if (has_stored && layers_.may_hide_released_extent(store_, registry, extent.range)) {
+      registry.report_write({request_.group, request_.disk, extent.range});
     }
     data_ = {};
     if (status_ == IoStatus::kOk && remaining_range_.length > 0) {
@@ -407,11 +415,14 @@ class IoService::Job final : public PinnedJob {
   Time lease_start_time_;
   /// The part that no step has covered.
   ByteRange remaining_range_;
-  RangePin pin_;
+  RequestLayers layers_;
   bool has_next_step_ = false;
-  /// What the steps of a block status have found.
-  RangeList allocated_ranges_;
-  size_t status_extent_count_ = 0;
+  /// Only of a block status: what its steps have found.
+  std::unique_ptr<BlockStatusBuilder> block_status_;
+  /// These three are of a read.
+  RequestLayers::ReadParts read_parts_;
+  size_t pending_part_count_ = 0;
+  ReadAssembly assembly_{strip_layer(get_range())};
   Buffer data_;
   /// No value before `start`.
   std::optional<IoStatus> status_;
@@ -479,8 +490,10 @@ bool IoService::check_etcd_lease(Time time, Time start_time) {
 
 void IoService::admit_job(std::unique_ptr<Job> job) {
   if (job->check_request() != IoStatus::kOk) {
-    job->finish();
-  } else if (!job->check_lease()) {
+    return job->finish();
+  }
+  job->select_layers();
+  if (!job->check_lease()) {
     reads_without_lease_.push_back(std::move(job));
   } else if (job->needs_other_servers()) {
     const auto position = merged_reads_.insert(merged_reads_.end(), std::move(job));
@@ -495,8 +508,7 @@ void IoService::admit_job(std::unique_ptr<Job> job) {
 }
 
 IoStatus IoService::check_request(const IoRequest& request, const std::string& host_name) const {
-  if (const IoStatus status =
-          context_.access.check_session(request.disk, request.session, host_name);
+  if (const IoStatus status = context_.access.check_request(request, host_name);
       status != IoStatus::kOk) {
     return status;
   }
@@ -511,7 +523,9 @@ IoStatus IoService::check_request(const IoRequest& request, const std::string& h
                         (planner_.has_copied_fences(request.group) &&
                          (changes_data(request.operation) ||
                           can_serve_reads(map, map.groups(request.group), *member)));
-  return is_ready ? IoStatus::kOk : IoStatus::kRetryLater;
+  return is_ready && (get_layer(request.offset) == 0 || is_upgrade_finalized(map))
+             ? IoStatus::kOk
+             : IoStatus::kRetryLater;
 }
 
 }  // namespace flowdisk

@@ -1,17 +1,15 @@
 #include "server/requests/merged_scan.h"
 
 #include <algorithm>
-#include <limits>
 #include <memory>
 
 #include "server/device/index_access.h"
+#include "server/layers/extent_page.h"
 #include "server/requests/extent_merge.h"
 #include "server/sync/range_copier.h"
 
 namespace flowdisk {
 namespace {
-
-constexpr size_t kMaxLocalExtentCount = 1024;
 
 struct ServerExtents {
   /// Ascending and disjoint.
@@ -21,10 +19,9 @@ struct ServerExtents {
 };
 
 struct MergedScan {
-  DiskId disk = 0;
-  uint64_t offset = 0;
-  /// Every element of `lists` is complete up to here.
-  uint64_t end = 0;
+  LayerSpan span;
+  /// Plain. Every element of `lists` is complete in it.
+  ByteRange range;
   std::vector<ServerExtents> lists;
   size_t pending_count = 0;
   bool has_failed = false;
@@ -33,14 +30,15 @@ struct MergedScan {
 
 void add_reply(MergedScan& scan, ServerId server, const pb::SyncReply& reply) {
   const ExtentKey end = decode_key(reply.end());
-  scan.has_failed |= reply.status() == pb::SyncReply::UNAVAILABLE || end.disk != scan.disk ||
-                     end.offset <= scan.offset;
-  scan.end = std::min(scan.end, end.offset);
+  const uint64_t start = move_to_layer(scan.range, scan.span.last_layer).offset;
+  scan.has_failed |= reply.status() == pb::SyncReply::UNAVAILABLE || end.disk != scan.span.disk ||
+                     end.offset <= start;
+  scan.range.length = std::min(scan.range.length, end.offset - start);
   ServerExtents& list = scan.lists.emplace_back();
-  uint64_t offset = scan.offset;
+  uint64_t offset = move_to_layer(scan.range, scan.span.first_layer).offset;
   for (const pb::Extent& message : reply.extents()) {
     scan.has_failed |=
-        !is_valid_extent(message) || message.disk() != scan.disk || message.offset() < offset;
+        !is_valid_extent(message) || message.disk() != scan.span.disk || message.offset() < offset;
     list.extents.push_back({decode_extent(message), server, 1, may_be_hidden(message)});
     offset = message.offset() + message.length();
   }
@@ -48,23 +46,33 @@ void add_reply(MergedScan& scan, ServerId server, const pb::SyncReply& reply) {
 
 void add_local_extents(MergedScan& scan, const ServerContext& context, GroupId group) {
   ServerExtents list;
-  context.store.visit_extents(
-      group, {scan.disk, scan.offset}, {scan.disk, scan.end}, [&](const Extent& extent) {
-        if (list.extents.size() == kMaxLocalExtentCount) {
-          scan.end = extent.range.offset;
-          return false;
-        }
-        list.extents.push_back(
-            {extent, context.maps.get_own_id(), 1, may_be_hidden(context, group, extent)});
-        return true;
-      });
+  const ExtentPage page =
+      list_extent_page(context.store, scan.span.get_keys(group, scan.range), kMaxPinExtentCount);
+  scan.range.length = page.end.offset - scan.range.offset;
+  for (const Extent& extent : page.extents) {
+    list.extents.push_back(
+        {extent, context.maps.get_own_id(), 1, may_be_hidden(context, group, extent)});
+  }
   scan.lists.insert(scan.lists.begin(), std::move(list));
+}
+
+/// Removes what a server has listed beyond the common prefix.
+void clip_lists(MergedScan& scan) {
+  for (ServerExtents& list : scan.lists) {
+    for (NewestExtent& newest : list.extents) {
+      ByteRange& range = newest.extent.range;
+      const uint64_t end = move_to_layer(scan.range, get_layer(range)).end();
+      range.length = std::min(range.end(), std::max(range.offset, end)) - range.offset;
+    }
+    std::erase_if(list.extents,
+                  [](const NewestExtent& newest) { return newest.extent.range.length == 0; });
+  }
 }
 
 /// Returns the newest extent at `offset`, up to the next offset at which any list changes.
 NewestExtent find_newest_extent(MergedScan& scan, uint64_t offset) {
-  NewestExtent newest{.extent = {.disk = scan.disk, .kind = ExtentKind::kZero}};
-  uint64_t end = scan.end;
+  NewestExtent newest{.extent = {.disk = scan.span.disk, .kind = ExtentKind::kZero}};
+  uint64_t end = move_to_layer(scan.range, scan.span.last_layer).end();
   for (ServerExtents& list : scan.lists) {
     if (list.index < list.extents.size() && list.extents[list.index].extent.range.end() <= offset) {
       ++list.index;
@@ -96,22 +104,23 @@ NewestExtent find_newest_extent(MergedScan& scan, uint64_t offset) {
 
 std::vector<NewestExtent> list_newest_extents(MergedScan& scan) {
   std::vector<NewestExtent> extents;
-  for (uint64_t offset = scan.offset; offset < scan.end;
+  clip_lists(scan);
+  for (uint64_t offset = move_to_layer(scan.range, scan.span.first_layer).offset;
+       offset < move_to_layer(scan.range, scan.span.last_layer).end();
        offset = extents.back().extent.range.end()) {
     extents.push_back(find_newest_extent(scan, offset));
   }
   return extents;
 }
 
-void finish_local_scan(const ServerContext& context, GroupId group, const JobTag& tag,
-                       const std::shared_ptr<MergedScan>& scan) {
-  pin_range(context, tag, scan,
-            create_pin_request({group, scan->disk, {scan->offset, scan->end - scan->offset}}),
-            [context, group, scan](const Result<RangePin>& pin) {
+void finish_local_scan(const ServerContext& context, const std::shared_ptr<MergedScan>& scan,
+                       GroupId group, const JobTag& tag) {
+  pin_range(context, tag, scan, {scan->span.get_keys(group, scan->range), kMaxPinExtentCount},
+            [context, scan, group](const Result<RangePin>& pin) {
               if (!pin) {
                 return scan->on_done({});
               }
-              scan->end = pin->range.end.offset;
+              scan->range = clip_to_pin(scan->range, *pin);
               add_local_extents(*scan, context, group);
               scan->on_done(list_newest_extents(*scan));
             });
@@ -121,18 +130,25 @@ void finish_local_scan(const ServerContext& context, GroupId group, const JobTag
 
 void scan_newest_extents(const ServerContext& context, PeerLinks& links, const MergeScope& scope,
                          DiskId disk, ByteRange range, MergedScanCallback on_done) {
+  scan_newest_layers(context, links, scope, {disk, get_layer(range), get_layer(range)},
+                     strip_layer(range), std::move(on_done));
+}
+
+void scan_newest_layers(const ServerContext& context, PeerLinks& links, const MergeScope& scope,
+                        LayerSpan span, ByteRange range, MergedScanCallback on_done) {
+  const pb::SyncRequest request = create_merge_scan(
+      scope.group, scope.group_epoch, {span.disk, move_to_layer(range, span.first_layer).offset},
+      {span.disk, move_to_layer(range, span.last_layer).end()}, pb::ScanRequest::MERGED_READ);
   const ServerId own_id = context.maps.get_own_id();
   const bool is_local = std::ranges::count(scope.servers, own_id) > 0;
-  const auto scan = std::make_shared<MergedScan>(disk, range.offset, range.end());
+  const auto scan = std::make_shared<MergedScan>(span, range);
   scan->pending_count = scope.servers.size() - (is_local ? 1 : 0);
   scan->on_done = std::move(on_done);
   for (const ServerId server : scope.servers) {
     if (server == own_id) {
       continue;
     }
-    links.send_sync_request(server,
-                            create_merge_scan(scope.group, scope.group_epoch, {disk, range.offset},
-                                              {disk, range.end()}, pb::ScanRequest::MERGED_READ),
+    links.send_sync_request(server, request,
                             [context, scan, server, is_local, group = scope.group, tag = scope.tag](
                                 const pb::SyncReply& reply, const Buffer&) {
                               add_reply(*scan, server, reply);
@@ -143,7 +159,7 @@ void scan_newest_extents(const ServerContext& context, PeerLinks& links, const M
                                 return scan->on_done({});
                               }
                               if (is_local) {
-                                return finish_local_scan(context, group, tag, scan);
+                                return finish_local_scan(context, scan, group, tag);
                               }
                               scan->on_done(list_newest_extents(*scan));
                             });
@@ -171,24 +187,11 @@ bool may_be_hidden(const ServerContext& context, GroupId group, const Extent& ex
 
 void visit_hidden_extents(const ServerContext& context, GroupId group, ExtentKey start,
                           absl::FunctionRef<bool(const Extent&)> visitor) {
-  constexpr uint32_t kMax = std::numeric_limits<uint32_t>::max();
-  bool has_ended = false;
-  context.store.visit_fences([&](DiskId disk, Session) {
-    if (has_ended || disk < start.disk) {
-      return;
-    }
-    for (const GroupRange& doubt : context.store.list_in_doubt(disk, {kMax, kMax, kMax})) {
-      const ExtentKey end{disk, doubt.range.end()};
-      if (has_ended || doubt.group != group || end <= start) {
-        continue;
-      }
-      context.store.visit_extents(
-          group, std::max(start, {disk, doubt.range.offset}), end, [&](const Extent& extent) {
-            has_ended = may_be_hidden(context, group, extent) && !visitor(extent);
-            return !has_ended;
-          });
-    }
-  });
+  context.store.visit_in_doubt_extents(
+      {group, {start.disk}, kLastExtentKey}, [&](const Extent& extent) {
+        return ExtentKey{extent.disk, extent.range.end()} <= start ||
+               !may_be_hidden(context, group, extent) || visitor(extent);
+      });
 }
 
 }  // namespace flowdisk

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "server/layers/layer_overlay.h"
 #include "server/membership/peer_links.h"
 
 namespace flowdisk {
@@ -34,6 +35,11 @@ using MergedScanCallback = Callback<void(std::vector<NewestExtent>)>;
 /// The local store is read in the same step as `on_done` runs, which is never inside this call.
 void scan_newest_extents(const ServerContext& context, PeerLinks& links, const MergeScope& scope,
                          DiskId disk, ByteRange range, MergedScanCallback on_done);
+
+/// The same for the plain `range` in each layer of `span`. The extents ascend by layered offset,
+/// one without a version may cross layers, and the last one ends with the prefix in the last layer.
+void scan_newest_layers(const ServerContext& context, PeerLinks& links, const MergeScope& scope,
+                        LayerSpan span, ByteRange range, MergedScanCallback on_done);
 
 pb::SyncRequest create_merge_scan(GroupId group, Epoch group_epoch, ExtentKey start, ExtentKey end,
                                   pb::ScanRequest::Purpose purpose);

@@ -1,5 +1,6 @@
 #include "server/requests/revocation_table.h"
 
+#include <algorithm>
 #include <limits>
 
 namespace flowdisk {
@@ -40,12 +41,48 @@ RevocationTable::RevocationTable(BlockStore& store, SessionHistory& history)
 }
 
 void RevocationTable::add_revocation(const pb::Revocation& revocation) {
+  if (revocation.has_read_snapshot()) {
+    return add_revoked_reader(revocation);
+  }
   const DiskId disk = revocation.disk();
   const uint32_t epoch = revocation.is_deleted() ? kPurgedEpoch : revocation.minimum_attach_epoch();
   raise_entry(disk, epoch, std::min(revocation.deletion_count(), kMaxDeletionCount));
   if (revocation.migration_epoch() > get_migration_epoch(disk)) {
     raise_entry(disk ^ kMigrationEntryMask, revocation.migration_epoch(), 0);
   }
+  if (is_purged(disk)) {
+    history_.get_layers().drop_disk(disk);
+  } else if (revocation.has_layers()) {
+    pb::LayerState state;
+    *state.mutable_table() = revocation.layers();
+    history_.get_layers().merge_unsaved_state(disk, state);
+  }
+}
+
+void RevocationTable::add_revoked_reader(const pb::Revocation& revocation) {
+  if (is_purged(revocation.read_snapshot().disk())) {
+    return;
+  }
+  pb::LayerState state;
+  pb::RevokedReader& reader = *state.add_revoked_readers();
+  reader.set_reader(revocation.disk());
+  reader.set_layer(revocation.read_snapshot().layer());
+  reader.set_minimum_attach_epoch(revocation.is_deleted() ? kPurgedEpoch
+                                                          : revocation.minimum_attach_epoch());
+  history_.get_layers().merge_unsaved_state(revocation.read_snapshot().disk(), state);
+}
+
+bool RevocationTable::is_revoked(DiskId disk, uint32_t attach_epoch,
+                                 const pb::DiskView& view) const {
+  if (view.is_read_only() && !view.ancestors().empty()) {
+    const auto& readers =
+        history_.get_layers().get_state(view.ancestors(0).disk()).revoked_readers();
+    const auto reader = std::ranges::find(readers, disk, &pb::RevokedReader::reader);
+    if (reader != readers.end() && attach_epoch < reader->minimum_attach_epoch()) {
+      return true;
+    }
+  }
+  return attach_epoch < get_minimum_attach_epoch(disk);
 }
 
 void RevocationTable::raise_entry(DiskId disk, uint32_t epoch, uint32_t deletion_count) {
@@ -72,9 +109,10 @@ void RevocationTable::save_revocations(uint64_t sequence) {
     }
     return true;
   });
+  const bool has_saved_layers = history_.get_layers().save_states();
   const uint64_t rounded = sequence >> kDroppedSequenceBits;
   if (rounded << kDroppedSequenceBits > get_saved_sequence() && unsaved_disks_.empty() &&
-      store_.can_accept(ExtentKind::kZero)) {
+      has_saved_layers && store_.can_accept(ExtentKind::kZero)) {
     const Session entry{static_cast<uint32_t>(sequence >> 32),
                         kRevokedCounter + static_cast<uint16_t>(rounded), kRevocationNonce};
     entries_[kSequenceEntry] = entry;

@@ -2,6 +2,7 @@
 // restore has no other source for those that followed the backup.
 //
 // A revocation is saved as the fence of the complement of its disk's id, which every release keeps.
+// Its layer table, and the revocation of a snapshot's reader, are saved in the `LayerRegistry`.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -28,6 +29,7 @@ class RevocationTable {
 
   /// Returns 0 for a disk without a revocation.
   uint32_t get_minimum_attach_epoch(DiskId disk) const { return get_entry(disk).attach_epoch; }
+  bool is_revoked(DiskId disk, uint32_t attach_epoch, const pb::DiskView& view) const;
   bool is_purged(DiskId disk) const;
   /// See `pb::DiskRecord::deletion_count`.
   uint32_t get_deletion_count(DiskId disk) const;
@@ -35,6 +37,7 @@ class RevocationTable {
   uint32_t get_migration_epoch(DiskId disk) const;
 
  private:
+  void add_revoked_reader(const pb::Revocation& revocation);
   Session get_entry(DiskId disk) const;
   void raise_entry(DiskId disk, uint32_t epoch, uint32_t deletion_count);
 

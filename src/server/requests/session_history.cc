@@ -10,6 +10,21 @@ namespace {
 
 /// The fences of 120,000 disks then still fit into one frame.
 constexpr size_t kMaxWatermarkCount = 3;
+/// Further fences omit the layer table. Etcd supplies it too, so the copy matters only to a
+/// metadata restore.
+constexpr size_t kMaxLayerTableBytes = kMiB;
+
+/// The state of the nearest ancestor has the others.
+void encode_layers(const pb::LayerState& state, bool has_room, pb::LayerState& message) {
+  message.set_top_layer(state.top_layer());
+  message.set_sealed_layer(state.sealed_layer());
+  if (!state.ancestors().empty()) {
+    *message.add_ancestors() = state.ancestors(0);
+  }
+  if (has_room && state.has_table()) {
+    *message.mutable_table() = state.table();
+  }
+}
 
 }  // namespace
 
@@ -21,6 +36,7 @@ void SessionHistory::raise_fence(DiskId disk, Session session, Session predecess
     predecessor = std::max(session == fence ? predecessor : session, get_predecessor(disk));
   }
   store_.raise_fence(disk, session);
+  layers_.save_state(disk);
   Disk& entry = disks_[disk];
   entry.fence = std::max(fence, session);
   entry.predecessor = predecessor;
@@ -69,7 +85,13 @@ absl::flat_hash_map<DiskId, Version> SessionHistory::list_latest_watermarks() co
   return watermarks;
 }
 
+void SessionHistory::drop_disk(DiskId disk) {
+  disks_.erase(disk);
+  layers_.drop_disk(disk);
+}
+
 void SessionHistory::encode_fences(pb::SyncReply& reply) const {
+  size_t table_bytes = 0;
   store_.visit_fences([&](DiskId disk, Session session) {
     if (is_saved_revocation(session)) {
       return;
@@ -77,6 +99,10 @@ void SessionHistory::encode_fences(pb::SyncReply& reply) const {
     pb::Fence& fence = *reply.add_fences();
     fence.set_disk(disk);
     encode_session(session, fence.mutable_session());
+    if (const pb::LayerState& state = layers_.get_state(disk); state.ByteSizeLong() > 0) {
+      table_bytes += state.table().ByteSizeLong();
+      encode_layers(state, table_bytes <= kMaxLayerTableBytes, *fence.mutable_layers());
+    }
     const auto entry = disks_.find(disk);
     if (entry == disks_.end()) {
       return;
@@ -93,6 +119,7 @@ void SessionHistory::encode_fences(pb::SyncReply& reply) const {
 void SessionHistory::adopt_fence(const pb::Fence& fence) {
   raise_fence(fence.disk(), decode_session(fence.session()),
               decode_session(fence.has_predecessor() ? fence.predecessor() : fence.session()));
+  layers_.merge_state(fence.disk(), fence.layers());
   for (const pb::Watermark& watermark : fence.watermarks()) {
     if (watermark.sequence() <= kMaxSequence) {
       advance_watermark(fence.disk(), {decode_session(watermark.session()), watermark.sequence()});

@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "protocol/peer.pb.h"
+#include "server/layers/layer_registry.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
@@ -34,7 +35,10 @@ class SessionHistory {
   bool is_acknowledged(DiskId disk, Version version) const;
   bool has_watermark(DiskId disk) const;
   absl::flat_hash_map<DiskId, Version> list_latest_watermarks() const;
-  void drop_disk(DiskId disk) { disks_.erase(disk); }
+  void drop_disk(DiskId disk);
+  /// The fences carry it to other servers.
+  LayerRegistry& get_layers() { return layers_; }
+  const LayerRegistry& get_layers() const { return layers_; }
 
   void encode_fences(pb::SyncReply& reply) const;
   /// Takes over what another server's `encode_fences` wrote.
@@ -61,6 +65,7 @@ class SessionHistory {
   };
 
   BlockStore& store_;
+  LayerRegistry layers_{store_};
   absl::flat_hash_map<DiskId, Disk> disks_;
   absl::flat_hash_map<GroupId, Join> joins_;
 };

@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "placement/map_delta.h"
+#include "placement/pool_version.h"
 #include "placement/unused_epoch.h"
 #include "protocol/pool_id.h"
 #include "protocol/session_codec.h"
@@ -40,13 +41,16 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
   pb::OpenReply& reply = *message.mutable_open_reply();
   reply.set_request_id(request.request_id());
   reply.set_map_epoch(context.maps.get_map().epoch());
-  if (!context.maps.is_up() ||
+  const bool uses_layers =
+      request.has_view() || request.top_layer() > 0 || request.sealed_layer() > 0;
+  if (!context.maps.is_up() || (uses_layers && !is_upgrade_finalized(context.maps.get_map())) ||
       are_different_pools(request.pool_id(), context.maps.get_map().pool_id())) {
     reply.set_status(pb::OpenReply::RETRY_LATER);
     connection->send(MessageType::kClient, message);
     return;
   }
-  if (has_unused_epoch(context.maps.get_map(), context.maps.get_own_id()) &&
+  if (!request.view().is_read_only() &&
+      has_unused_epoch(context.maps.get_map(), context.maps.get_own_id()) &&
       is_enforced(SafetyRule::kActivateBeforeFence)) {
     // This reply fences no group. Only a session that still has to fence one asks again.
     reply.set_map_epoch(0);
@@ -68,6 +72,9 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
     return;
   }
   encode_session(previous_fence, reply.mutable_fence());
+  const pb::LayerState& layers = context.access.get_layers().get_state(request.disk());
+  reply.set_top_layer(layers.top_layer());
+  reply.set_sealed_layer(layers.sealed_layer());
   for (const ServerId server : monitor.list_unanswered_peers()) {
     reply.add_unanswered_servers(server);
   }

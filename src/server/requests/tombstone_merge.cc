@@ -21,17 +21,8 @@ bool is_confirmed_tombstone(const Extent& extent) {
   return extent.kind == ExtentKind::kZero && !extent.is_in_doubt;
 }
 
-std::vector<Extent> list_extents(const BlockStore& store, GroupId group, ExtentKey start,
-                                 ExtentKey end, size_t max_count) {
-  std::vector<Extent> extents;
-  store.visit_extents(group, start, end, [&](const Extent& extent) {
-    extents.push_back(extent);
-    return extents.size() < max_count;
-  });
-  return extents;
-}
-
-std::vector<Extent> list_tombstone_runs(std::span<const Extent> extents,
+std::vector<Extent> list_tombstone_runs(const LayerRegistry& layers,
+                                        std::span<const Extent> extents,
                                         ExtentPredicate is_mergeable,
                                         absl::FunctionRef<bool(DiskId, ByteRange)> can_cover_gap) {
   std::vector<Extent> runs;
@@ -45,7 +36,9 @@ std::vector<Extent> list_tombstone_runs(std::span<const Extent> extents,
   const auto extends_run = [&](const Extent& extent) {
     const ByteRange gap{run.range.end(), extent.range.offset - run.range.end()};
     return run_length > 0 && extent.disk == run.disk &&
-           (gap.length == 0 || can_cover_gap(extent.disk, gap));
+           get_layer(extent.range) == get_layer(run.range) &&
+           (gap.length == 0 ||
+            (!layers.has_lower_layers(extent.disk, gap) && can_cover_gap(extent.disk, gap)));
   };
   for (const Extent& extent : extents) {
     if (!is_confirmed_tombstone(extent) || !is_mergeable(extent)) {
@@ -101,8 +94,15 @@ bool TombstoneMerger::merge_tombstones(GroupId group, const Extent& stored, Vers
       can_merge_gaps ? Version{} : find_version_floor(group, stored.disk, earlier_version);
   const RangePin pin =
       context_.store.pin_neighbors(group, {stored.disk, stored.range.offset}, kNeighborCount);
+  const ByteRange range = get_layered_range(pin.range);
+  std::vector<Extent> extents;
+  context_.store.visit_extents(group, {stored.disk, range.offset}, {stored.disk, range.end()},
+                               [&](const Extent& extent) {
+                                 extents.push_back(extent);
+                                 return extents.size() <= 2 * kNeighborCount;
+                               });
   const std::vector<Extent> runs = list_tombstone_runs(
-      list_extents(context_.store, group, pin.range.start, pin.range.end, 2 * kNeighborCount + 1),
+      context_.access.get_layers(), extents,
       [&](const Extent& tombstone) {
         return tombstone.version > version_floor && tombstone.version < watermark;
       },

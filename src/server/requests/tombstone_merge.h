@@ -4,6 +4,7 @@
 // newest version. That also hides older writes to the gaps of the run. A complete member has all of
 // them if the run is below the watermark of a request for that group: the host had the request's
 // group epoch at its watermark, and no other write below it can be acknowledged later.
+// Above a lower layer or an ancestor, data may show through a gap, so a gap ends the run.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -20,11 +21,9 @@ namespace flowdisk {
 /// Returns true if tombstones take over 1% of the store's capacity.
 bool has_excess_tombstones(const BlockStore& store);
 bool is_confirmed_tombstone(const Extent& extent);
-/// Pinned. Returns the first `max_count` extents in [`start`, `end`), clipped to that interval.
-std::vector<Extent> list_extents(const BlockStore& store, GroupId group, ExtentKey start,
-                                 ExtentKey end, size_t max_count);
 /// Returns the merged tombstone for each run of two or more among the consecutive `extents`.
-std::vector<Extent> list_tombstone_runs(std::span<const Extent> extents,
+std::vector<Extent> list_tombstone_runs(const LayerRegistry& layers,
+                                        std::span<const Extent> extents,
                                         ExtentPredicate is_mergeable,
                                         absl::FunctionRef<bool(DiskId, ByteRange)> can_cover_gap);
 /// Pinned. Returns false if the log has no room for all `runs`.

@@ -6,7 +6,7 @@
 
 #include "placement/striping.h"
 #include "server/device/index_access.h"
-#include "server/requests/extent_merge.h"
+#include "server/layers/extent_page.h"
 
 namespace flowdisk {
 namespace {
@@ -16,6 +16,7 @@ constexpr size_t kSliceExtentCount = 1024;
 constexpr Duration kSliceInterval = 1ms;
 /// Keeps the report within one frame.
 constexpr size_t kMaxOrphanCount = 250'000;
+constexpr size_t kMaxStateReportBytes = 4 * kMiB;
 
 void add_deletion(const RevocationTable& revocations, DiskId disk, pb::AccessReport& report) {
   if (revocations.is_purged(disk) || revocations.get_deletion_count(disk) > 0) {
@@ -105,10 +106,14 @@ void OrphanScanner::scan_slice() {
     if (std::cmp_equal(group_, context_.maps.get_map().groups_size())) {
       return send_report();
     }
-    // Without an orphan, no extent has to be pinned.
-    const auto orphan = orphans_.lower_bound(cursor_.disk);
-    cursor_ = orphan == orphans_.end() ? kLastExtentKey : std::max(cursor_, {orphan->first, 0});
-    const PinRequest request{{group_, cursor_, kLastExtentKey}, kSliceExtentCount - count};
+    const std::optional<KeyRange> keys = find_next_range();
+    if (!keys) {
+      ++group_;
+      cursor_ = {};
+      ++count;
+      continue;
+    }
+    const PinRequest request{*keys, kSliceExtentCount - count};
     const auto pin = context_.store.try_pin_range(request.range, request.extent_count);
     if (!pin) {
       return submit_load(context_, {.job_class = JobClass::kScrub}, lifetime_->get_token(), request,
@@ -124,28 +129,26 @@ void OrphanScanner::scan_slice() {
   timer_.start_after(kSliceInterval);
 }
 
+std::optional<KeyRange> OrphanScanner::find_next_range() {
+  for (auto orphan = orphans_.lower_bound(cursor_.disk); orphan != orphans_.end();
+       orphan = orphans_.lower_bound(cursor_.disk)) {
+    const std::optional<KeyRange> keys =
+        find_next_layer(context_.store, group_, std::max(cursor_, {orphan->first, 0}));
+    if (!keys || orphans_.contains(keys->start.disk)) {
+      return keys;
+    }
+    cursor_ = {keys->start.disk, 0};
+  }
+  return std::nullopt;
+}
+
 size_t OrphanScanner::advance_cursor(const RangePin& pin, size_t max_count) {
-  ExtentKey next = pin.range.end;
-  size_t count = 1;
-  context_.store.visit_extents(group_, cursor_, pin.range.end, [&](const Extent& extent) {
-    const auto orphan = orphans_.lower_bound(extent.disk);
-    if (orphan == orphans_.end()) {
-      next = kLastExtentKey;
-      return false;
-    }
-    if (orphan->first != extent.disk) {
-      next = {orphan->first, 0};
-      return false;
-    }
-    add_extent(orphan->second, extent);
-    if (++count >= max_count) {
-      next = {extent.disk, extent.range.end()};
-    }
-    return count < max_count;
-  });
-  group_ += next == kLastExtentKey ? 1 : 0;
-  cursor_ = next == kLastExtentKey ? ExtentKey{} : next;
-  return count;
+  const ExtentPage page = list_extent_page(context_.store, pin.range, max_count);
+  for (const Extent& extent : page.extents) {
+    add_extent(orphans_.at(extent.disk), extent);
+  }
+  cursor_ = {page.end.disk, pin.range.first_layer * kMaxDiskBytes + page.end.offset};
+  return 1 + page.extents.size();
 }
 
 void OrphanScanner::add_extent(pb::Orphan& orphan, const Extent& extent) const {
@@ -153,16 +156,41 @@ void OrphanScanner::add_extent(pb::Orphan& orphan, const Extent& extent) const {
   if (extent.kind == ExtentKind::kData) {
     orphan.set_stored_bytes(orphan.stored_bytes() + extent.range.length);
   }
-  const Striping striping(extent.disk, map.groups_size(), map.stripe_bytes());
-  const uint64_t last_offset = striping.get_disk_offset(group_, extent.range.end() - 1);
+  const Striping striping(context_.access.get_layers().get_placement_seed(extent.disk),
+                          map.groups_size(), map.stripe_bytes());
+  const uint64_t last_offset =
+      striping.get_disk_offset(group_, strip_layer(extent.range).end() - 1);
   orphan.set_end_offset(std::clamp(last_offset + 1, orphan.end_offset(), kMaxDiskBytes));
 }
 
+void OrphanScanner::send_layer_states() {
+  const LayerRegistry& layers = context_.access.get_layers();
+  pb::ControlMessage message;
+  size_t byte_count = 0;
+  for (const DiskId disk : layers.list_disks()) {
+    pb::DiskLayerState& entry = *message.mutable_orphan_report()->add_layer_states();
+    entry.set_disk(disk);
+    *entry.mutable_state() = layers.get_state(disk);
+    *entry.mutable_state()->mutable_ancestors() = layers.create_view(disk).ancestors();
+    byte_count += entry.ByteSizeLong();
+    if (byte_count > kMaxStateReportBytes) {
+      manager_.send(std::exchange(message, {}));
+      byte_count = 0;
+    }
+  }
+  if (byte_count > 0) {
+    manager_.send(message);
+  }
+}
+
 void OrphanScanner::send_report() {
+  send_layer_states();
   pb::ControlMessage message;
   pb::OrphanReport& report = *message.mutable_orphan_report() = std::move(report_);
   for (auto& [disk, orphan] : std::exchange(orphans_, {})) {
-    if (orphan.end_offset() > 0) {
+    // A clone without data of its own still uses its ancestors.
+    if (orphan.end_offset() > 0 ||
+        !context_.access.get_layers().get_state(disk).ancestors().empty()) {
       *report.add_orphans() = std::move(orphan);
     }
   }

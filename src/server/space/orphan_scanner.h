@@ -19,10 +19,13 @@ class OrphanScanner {
 
  private:
   void scan_slice();
-  /// Advances the cursor by at most `max_count` extents, or to the next orphan or the end of `pin`.
+  /// Returns the rest of the next layer of an orphan in the cursor's group.
+  std::optional<KeyRange> find_next_range();
+  /// Advances the cursor by about `max_count` extents, or to the end of `pin`.
   /// Returns the number of extents and lookups.
   size_t advance_cursor(const RangePin& pin, size_t max_count);
   void add_extent(pb::Orphan& orphan, const Extent& extent) const;
+  void send_layer_states();
   void send_report();
 
   const ServerContext context_;
@@ -31,6 +34,7 @@ class OrphanScanner {
   pb::OrphanReport report_;
   absl::btree_map<DiskId, pb::Orphan> orphans_;
   GroupId group_ = 0;
+  /// Layered.
   ExtentKey cursor_;
   Timer timer_{context_.loop, [this] { scan_slice(); }};
   /// Of the current scan.

@@ -5,6 +5,7 @@
 #include "base/byte_ranges.h"
 #include "placement/merge.h"
 #include "server/device/index_access.h"
+#include "server/layers/extent_page.h"
 #include "server/requests/extent_merge.h"
 #include "server/requests/tombstone_merge.h"
 #include "server/sync/range_copier.h"
@@ -136,27 +137,22 @@ void TombstoneSweeper::start_batch(const Result<RangePin>& pin) {
   if (!pin || find_membership(group) != membership || !can_sweep(group)) {
     return finish_group(false);
   }
-  if (pin->range.end <= batch_.previous_end) {
+  const ExtentPage page = list_extent_page(context_.store, pin->range, kBatchExtentCount);
+  if (page.end <= batch_.previous_end) {
     batch_.start = batch_.previous_end;
     return load_batch();
   }
   batch_.pin = *pin;
-  local_end_ = pin->range.end;
-  std::vector<Extent> extents =
-      list_extents(context_.store, group, batch_.start, local_end_, kBatchExtentCount + 1);
-  if (extents.size() > kBatchExtentCount) {
-    local_end_ = {extents.back().disk, extents.back().range.offset};
-    extents.pop_back();
-  }
-  batch_.end = local_end_;
+  batch_.end = local_end_ = page.end;
   const auto lacks_watermark = [this](const Extent& tombstone) {
     return !watermarks_.contains(tombstone.disk);
   };
   for (const Extent& run :
-       list_tombstone_runs(extents, lacks_watermark, [](DiskId, ByteRange) { return true; })) {
+       list_tombstone_runs(context_.access.get_layers(), page.extents, lacks_watermark,
+                           [](DiskId, ByteRange) { return true; })) {
     groups_without_watermark_[run.disk].insert(group);
   }
-  if (membership.needs_other_members() && !list_mergeable_runs(extents).empty()) {
+  if (membership.needs_other_members() && !list_mergeable_runs(page.extents).empty()) {
     for (const pb::Member& member : context_.maps.get_map().groups(group).members()) {
       if (member.server() != context_.maps.get_own_id()) {
         batch_.unscanned_members.push_back(member.server());
@@ -216,15 +212,15 @@ std::vector<Extent> TombstoneSweeper::list_mergeable_runs(std::span<const Extent
     return tombstone.version < get_watermark(tombstone.disk) &&
            can_cover(tombstone.disk, tombstone.range);
   };
-  return list_tombstone_runs(extents, is_mergeable, can_cover);
+  return list_tombstone_runs(context_.access.get_layers(), extents, is_mergeable, can_cover);
 }
 
 void TombstoneSweeper::finish_batch() {
   const GroupId group = round_.front().first;
   // Writes may have arrived during the scans.
-  const std::vector<Extent> extents =
-      list_extents(context_.store, group, batch_.start, batch_.end, SIZE_MAX);
-  const std::vector<Extent> runs = list_mergeable_runs(extents);
+  std::vector<Extent> extents =
+      list_extent_page(context_.store, {group, batch_.start, batch_.end}, SIZE_MAX).extents;
+  std::vector<Extent> runs = list_mergeable_runs(extents);
   if (!store_tombstone_runs(context_.store, group, runs)) {
     return finish_group(false);
   }
@@ -232,6 +228,10 @@ void TombstoneSweeper::finish_batch() {
     return finish_group(true);
   }
   ExtentKey start = batch_.end;
+  // Only a run of layer 0 can be long.
+  const auto is_above_layer_0 = [](const Extent& extent) { return get_layer(extent.range) > 0; };
+  std::erase_if(extents, is_above_layer_0);
+  std::erase_if(runs, is_above_layer_0);
   // The batch may have ended inside a run. After a shorter scan, this could undo all progress.
   if (batch_.end == local_end_ && !extents.empty() && extents.back().disk == start.disk) {
     start.offset = !runs.empty() && runs.back().disk == start.disk &&

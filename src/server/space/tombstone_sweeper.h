@@ -54,7 +54,7 @@ class TombstoneSweeper {
   /// Consecutive extents of the round's first group.
   struct Batch {
     ExtentKey start;
-    /// The batch overlaps its predecessor, unless its pin would then reach no further.
+    /// The batch overlaps its predecessor, unless it would then reach no further.
     ExtentKey previous_end;
     ExtentKey end;
     RangePin pin;

@@ -40,7 +40,7 @@ RangeList DisputeLedger::list_disputed_ranges(const Extent& newest) const {
 
 std::vector<StoredRange> DisputeLedger::list_open_disputes() const {
   std::vector<StoredRange> ranges;
-  store_.visit_extents(get_ledger_group(), {}, kLastExtentKey, [&](const Extent& dispute) {
+  store_.visit_layers({get_ledger_group(), {}, kLastExtentKey}, [&](const Extent& dispute) {
     const auto is_open = [&](const Extent& local) {
       return local.version.session < dispute.version.session;
     };
@@ -56,7 +56,6 @@ std::vector<StoredRange> DisputeLedger::list_open_disputes() const {
     if (cached != dispute.range) {
       ranges.push_back({group_, dispute.disk, remove_prefix(dispute.range, cached)});
     }
-    return true;
   });
   return ranges;
 }

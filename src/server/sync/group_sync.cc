@@ -7,6 +7,7 @@
 
 #include "base/safety_rule.h"
 #include "server/device/index_access.h"
+#include "server/layers/extent_page.h"
 #include "server/repair/rollback_repair.h"
 
 namespace flowdisk {
@@ -23,6 +24,9 @@ constexpr int kMaxPageFailureCount = 30;
 bool is_same_torn_write(const Extent& incoming, const Extent& local) {
   return incoming.is_torn && local.is_torn && incoming.version == local.version;
 }
+
+ExtentKey get_start_key(const Extent& extent) { return {extent.disk, extent.range.offset}; }
+ExtentKey get_end_key(const Extent& extent) { return {extent.disk, extent.range.end()}; }
 
 }  // namespace
 
@@ -54,28 +58,20 @@ void GroupSync::load_page() {
 }
 
 void GroupSync::scan_page() {
-  size_t extent_count = 0;
   uint64_t digest = 0;
   uint64_t local_bytes = 0;
-  ExtentKey end = page_pin_.range.end;
+  const auto [extents, end] = list_extent_page(context_.store, page_pin_.range, kPageExtents);
   const pb::Group& group = context_.maps.get_map().groups(plan_.source.group);
   confirmed_versions_.clear();
-  context_.store.visit_extents(
-      plan_.source.group, page_start_, page_pin_.range.end, [&](const Extent& extent) {
-        if (extent_count++ == kPageExtents) {
-          end = {extent.disk, extent.range.offset};
-          return false;
-        }
-        if (!extent.is_in_doubt &&
-            (group.has_accepted_loss() ||
-             (extent.kind != ExtentKind::kZero && !group.needs_tombstones()))) {
-          confirmed_versions_.emplace(extent.disk, extent.version);
-        }
-        // The source may have the same torn write, which is no evidence of what it has replaced.
-        digest += compute_extent_digest(extent) + (extent.is_torn ? 1 : 0);
-        local_bytes += extent.kind == ExtentKind::kData ? extent.range.length : 0;
-        return true;
-      });
+  for (const Extent& extent : extents) {
+    if (!extent.is_in_doubt && (group.has_accepted_loss() ||
+                                (extent.kind != ExtentKind::kZero && !group.needs_tombstones()))) {
+      confirmed_versions_.emplace(extent.disk, extent.version);
+    }
+    // The source may have the same torn write, which is no evidence of what it has replaced.
+    digest += compute_extent_digest(extent) + (extent.is_torn ? 1 : 0);
+    local_bytes += extent.kind == ExtentKind::kData ? extent.range.length : 0;
+  }
   pb::SyncRequest request;
   pb::ScanRequest& scan = *request.mutable_scan();
   encode_group_epoch(plan_.source, scan.mutable_group());
@@ -99,35 +95,46 @@ void GroupSync::scan_page() {
 }
 
 bool GroupSync::compare_page(const pb::SyncReply& reply) {
-  ExtentKey position = page_start_;
+  std::vector<Extent> extents;
   for (const pb::Extent& message : reply.extents()) {
     const Extent extent = decode_extent(message);
-    if (!is_valid_extent(message) || ExtentKey{extent.disk, extent.range.offset} < position ||
-        ExtentKey{extent.disk, extent.range.end()} > page_end_) {
+    const KeyRange keys = create_key_range(plan_.source.group, extent.disk, extent.range);
+    if (!is_valid_extent(message) || keys.start < page_start_ || keys.end > page_end_ ||
+        (!extents.empty() && get_start_key(extent) < get_end_key(extents.back()))) {
       return false;
     }
-    compare_gap(position, {extent.disk, extent.range.offset});
-    compare_extent(extent);
-    position = {extent.disk, extent.range.end()};
+    extents.push_back(extent);
   }
-  compare_gap(position, page_end_);
-  return true;
-}
-
-void GroupSync::compare_gap(ExtentKey start, ExtentKey end) {
-  if (start >= end) {
-    return;
-  }
-  std::vector<Extent> extents;
-  context_.store.visit_extents(plan_.source.group, start, end, [&](const Extent& local) {
-    extents.push_back(local);
-    return true;
-  });
-  for (const Extent& local : extents) {
-    const Extent hole{.disk = local.disk, .range = local.range, .kind = ExtentKind::kZero};
+  for (const Extent& hole : list_source_holes(extents)) {
     collect_offers(hole);
     has_page_failed_ |= !copier_.store_extent(hole, {});
   }
+  std::ranges::for_each(extents, std::bind_front(&GroupSync::compare_extent, this));
+  return true;
+}
+
+std::vector<Extent> GroupSync::list_source_holes(std::span<const Extent> source_extents) const {
+  std::vector<Extent> holes;
+  auto next = source_extents.begin();
+  const auto add_holes = [&](const Extent& local) {
+    for (ExtentKey key = get_start_key(local); key < get_end_key(local);) {
+      next = std::ranges::find_if(next, source_extents.end(),
+                                  [&](const Extent& extent) { return get_end_key(extent) > key; });
+      if (next != source_extents.end() && get_start_key(*next) <= key) {
+        key = get_end_key(*next);
+        continue;
+      }
+      const ExtentKey end = next == source_extents.end()
+                                ? get_end_key(local)
+                                : std::min(get_end_key(local), get_start_key(*next));
+      holes.push_back({.disk = key.disk,
+                       .range = {key.offset, end.offset - key.offset},
+                       .kind = ExtentKind::kZero});
+      key = end;
+    }
+  };
+  context_.store.visit_layers({plan_.source.group, page_start_, page_end_}, add_holes);
+  return holes;
 }
 
 void GroupSync::compare_extent(Extent incoming) {
@@ -230,8 +237,10 @@ void GroupSync::collect_offers(const Extent& incoming) {
   }
   for (const Extent& extent : list_rolled_back_versions(context_, plan_.source.group, incoming)) {
     offered_extents_.push_back(extent);
-    // No such write was in flight during the scan, and an older release ignores the offer.
-    has_page_failed_ |= is_superseded(*fences_, extent);
+    // No such write was in flight during the scan, and an older release ignores the offer. No such
+    // release has layers, with which a source may decline an offer for good.
+    has_page_failed_ |= is_superseded(*fences_, extent) &&
+                        context_.access.get_layers().get_state(extent.disk).ByteSizeLong() == 0;
   }
 }
 

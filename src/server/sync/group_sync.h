@@ -62,8 +62,8 @@ class GroupSync {
   void scan_page();
   /// Returns false if the reply is malformed.
   bool compare_page(const pb::SyncReply& reply);
-  /// Handles [`start`, `end`), where the source has no extent.
-  void compare_gap(ExtentKey start, ExtentKey end);
+  /// Returns the parts of this store's extents in the page that none of `source_extents` overlaps.
+  std::vector<Extent> list_source_holes(std::span<const Extent> source_extents) const;
   void compare_extent(Extent incoming);
   /// Handles an in-doubt `kLost` extent that would replace `ranges`. Returns false if no other
   /// server can hold a better version.
@@ -88,6 +88,7 @@ class GroupSync {
   const std::shared_ptr<const FenceSnapshot> fences_;
   Callbacks callbacks_;
   RangeCopier copier_;
+  /// These three are plain, and a page has every layer.
   const ExtentKey end_;
   ExtentKey page_start_;
   ExtentKey page_end_;

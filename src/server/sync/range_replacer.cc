@@ -86,7 +86,11 @@ void RangeReplacer::resolve_lost_write(Extent lost, ServerId holder) {
 }
 
 bool RangeReplacer::should_replace(const Extent& incoming, const Extent& local) const {
-  return (incoming.version != local.version || is_newer_extent(incoming, local)) &&
+  // In a sealed layer, no later owner's repair would end the doubt.
+  const bool confirms =
+      local.is_in_doubt && !incoming.is_in_doubt && incoming.kind == local.kind &&
+      get_layer(local.range) < context_.access.get_layers().get_state(local.disk).sealed_layer();
+  return (incoming.version != local.version || is_newer_extent(incoming, local) || confirms) &&
          request_.is_replaceable(local) &&
          !(request_.keeps_confirmed_versions &&
            replaces_confirmed_version(context_, request_.sources.group, incoming, local));

@@ -4,6 +4,7 @@
 #include "placement/map_transitions.h"
 #include "protocol/session_codec.h"
 #include "server/device/index_access.h"
+#include "server/layers/extent_page.h"
 #include "server/requests/extent_merge.h"
 #include "server/requests/merged_scan.h"
 
@@ -62,34 +63,65 @@ pb::SyncReply list_fences(const ServerContext& context, const pb::FenceRequest& 
   return reply;
 }
 
-/// Pinned up to `pinned_end`, where the reply ends at the latest.
+/// Returns nothing if the keys do not suit the request's purpose.
+std::optional<KeyRange> find_scanned_range(const pb::ScanRequest& request) {
+  const KeyRange keys{request.group().group(), decode_key(request.start()),
+                      decode_key(request.end())};
+  if (keys.start >= keys.end) {
+    return std::nullopt;
+  }
+  if (request.purpose() == pb::ScanRequest::MERGED_READ) {
+    const LayerSpan span{keys.start.disk, get_layer(keys.start.offset),
+                         get_layer(keys.end.offset - 1)};
+    const ByteRange range{
+        keys.start.offset % kMaxDiskBytes,
+        keys.end.offset - move_to_layer({keys.start.offset}, span.last_layer).offset};
+    return keys.start.disk == keys.end.disk && is_valid_range(range)
+               ? std::optional(span.get_keys(keys.group, range))
+               : std::nullopt;
+  }
+  return request.purpose() == pb::ScanRequest::HIDDEN_EXTENTS ||
+                 std::max(keys.start.offset, keys.end.offset) <= kMaxDiskBytes
+             ? std::optional(keys)
+             : std::nullopt;
+}
+
+/// The result's `end` is in the form of the request's keys.
+ExtentPage list_scanned_extents(const ServerContext& context, const pb::ScanRequest& request,
+                                const KeyRange& keys) {
+  if (request.purpose() != pb::ScanRequest::HIDDEN_EXTENTS) {
+    ExtentPage page = list_extent_page(context.store, keys, kMaxScanExtents);
+    if (request.purpose() == pb::ScanRequest::MERGED_READ) {
+      page.end.offset += keys.last_layer * kMaxDiskBytes;
+    }
+    return page;
+  }
+  ExtentPage page{.end = keys.end};
+  visit_hidden_extents(context, keys.group, keys.start, [&](const Extent& extent) {
+    if (page.extents.size() == kMaxScanExtents) {
+      page.end = {extent.disk, extent.range.offset};
+      return false;
+    }
+    page.extents.push_back(extent);
+    return true;
+  });
+  return page;
+}
+
+/// Pinned. The reply ends with `keys` at the latest.
 pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& request,
-                           ExtentKey pinned_end) {
+                           const KeyRange& keys) {
   if (!can_serve(context, request.group())) {
     return create_unavailable_reply();
   }
   pb::SyncReply reply;
-  std::vector<Extent> extents;
+  const auto [extents, end] = list_scanned_extents(context, request, keys);
   uint64_t digest = 0;
-  const ExtentKey requested_end = decode_key(request.end());
-  ExtentKey end = pinned_end;
-  const GroupId group = request.group().group();
-  const auto add_extent = [&](const Extent& extent) {
-    if (extents.size() == kMaxScanExtents) {
-      end = {extent.disk, extent.range.offset};
-      return false;
-    }
-    extents.push_back(extent);
+  for (const Extent& extent : extents) {
     digest += compute_extent_digest(extent);
-    return true;
-  };
-  if (request.purpose() == pb::ScanRequest::HIDDEN_EXTENTS) {
-    visit_hidden_extents(context, group, decode_key(request.start()), add_extent);
-  } else {
-    context.store.visit_extents(group, decode_key(request.start()), pinned_end, add_extent);
   }
   encode_key(end, reply.mutable_end());
-  if (end == requested_end && digest == request.digest()) {
+  if (end == decode_key(request.end()) && digest == request.digest()) {
     reply.set_status(pb::SyncReply::EQUAL);
     return reply;
   }
@@ -97,7 +129,7 @@ pb::SyncReply scan_extents(const ServerContext& context, const pb::ScanRequest& 
     pb::Extent* message = reply.add_extents();
     encode_extent(extent, message);
     message->set_is_never_hidden(request.purpose() == pb::ScanRequest::MERGED_READ &&
-                                 extent.is_in_doubt && !may_be_hidden(context, group, extent));
+                                 extent.is_in_doubt && !may_be_hidden(context, keys.group, extent));
   }
   return reply;
 }
@@ -151,13 +183,11 @@ void answer_offers(const ServerContext& context,
 }
 
 void answer_scan(const ServerContext& context, const std::shared_ptr<InboundConnection>& connection,
-                 const pb::ScanRequest& request, ReplyCallback on_done) {
-  const KeyRange range{request.group().group(), decode_key(request.start()),
-                       decode_key(request.end())};
+                 const pb::ScanRequest& request, const KeyRange& range, ReplyCallback on_done) {
   // The extents in doubt need no pin.
   if (request.purpose() == pb::ScanRequest::HIDDEN_EXTENTS ||
       !can_serve(context, request.group())) {
-    return on_done(scan_extents(context, request, range.end));
+    return on_done(scan_extents(context, request, range));
   }
   pin_range(
       context, {.job_class = JobClass::kRebuild}, connection, {range, kMaxScanExtents},
@@ -166,7 +196,7 @@ void answer_scan(const ServerContext& context, const std::shared_ptr<InboundConn
         if (!pin || !connection->channel) {
           return on_done(create_unavailable_reply());
         }
-        pb::SyncReply reply = scan_extents(context, request, pin->range.end);
+        pb::SyncReply reply = scan_extents(context, request, pin->range);
         if (request.offered_extents().empty() || reply.status() == pb::SyncReply::UNAVAILABLE) {
           return on_done(std::move(reply));
         }
@@ -263,8 +293,8 @@ Result<> answer_sync_request(const ServerContext& context,
                        list_fences(context, request.fences()));
     return {};
   }
-  if (request.has_scan() && decode_key(request.scan().start()) < decode_key(request.scan().end())) {
-    answer_scan(context, connection, request.scan(),
+  if (const std::optional<KeyRange> range = find_scanned_range(request.scan())) {
+    answer_scan(context, connection, request.scan(), *range,
                 [context, permit = RequestPermit(connection, kMaxFragmentBytes),
                  id = request.id()](pb::SyncReply reply) mutable {
                   send_durable_reply(context, std::move(permit), id, std::move(reply));

@@ -96,6 +96,15 @@ void RevocationStore::synchronize_list(CompletionCallback on_done) {
       }));
 }
 
+void RevocationStore::synchronize_with_retries(CompletionCallback on_done, int attempt_count) {
+  synchronize_list([this, attempt_count, on_done = std::move(on_done)](Result<> result) mutable {
+    if (!result && result.error().code == ErrorCode::kUnavailable && attempt_count > 1) {
+      return synchronize_with_retries(std::move(on_done), attempt_count - 1);
+    }
+    on_done(std::move(result));
+  });
+}
+
 void RevocationStore::write_list(int64_t revision, CompletionCallback on_done) {
   // A restore requires an empty store, and writes the map last.
   metadata_.read(

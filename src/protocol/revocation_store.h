@@ -19,8 +19,14 @@ class RevocationStore {
   /// Merges the stored list into the process's, and stores the result if it differs. That also
   /// returns the later revocations to a store that was restored from a backup.
   void synchronize_list(CompletionCallback on_done);
+  /// `synchronize_list` for a client that waits. It is idempotent, so an attempt that finds the
+  /// store unavailable is repeated.
+  void synchronize_with_retries(CompletionCallback on_done, int attempt_count = kAttemptCount);
 
  private:
+  /// The etcd client doubles its timeout three times.
+  static constexpr int kAttemptCount = 4;
+
   void write_list(int64_t revision, CompletionCallback on_done);
 
   MetadataStore& metadata_;

@@ -38,13 +38,28 @@ def remove_cluster(cluster):
     wait_until(lambda: not list_node_processes(cluster), "the nodes' children exit", 10)
 
 
+def create_cluster(cluster, options):
+    """Release 0.2.1 fails at the last step of `up` if one etcd request takes over 500 ms, and tells
+    its user to generate the configuration again. The current program must succeed at once."""
+    result = cluster.control("up", check=cluster.program == FLOWDISK, **options)
+    if result.returncode != 0:
+        assert "the pool has not recorded the new names" in result.stderr, result.stderr
+        cluster_file = cluster.directory / "cluster.toml"
+        wait_until(
+            lambda: not cluster.run(
+                "config", "generate", cluster_file, output=cluster.directory, check=False
+            ).returncode,
+            "the pool records the names",
+        )
+
+
 def provide_cluster_factory():
     with contextlib.ExitStack() as cleanup:
 
         def start(program=FLOWDISK, **options):
             cluster = Cluster(tempfile.mkdtemp(prefix="flowdisk-test-"), program)
             cleanup.callback(remove_cluster, cluster)
-            cluster.control("up", **{**DEFAULT_OPTIONS, **options})
+            create_cluster(cluster, {**DEFAULT_OPTIONS, **options})
             # `up` also accepts a pool that still rebuilds after 20 s.
             cluster.wait_until_ready()
             return cluster

@@ -76,7 +76,7 @@ void add_known_owners(const ApiCall& call, ReplyCallback reply) {
     return reply(std::unexpected(owners.error()));
   }
   call.state.config.revocations->merge_known_owners(std::move(*owners));
-  call.state.revocation_store.synchronize_list(
+  call.state.revocation_store.synchronize_with_retries(
       describe_after_success(call, describe_nothing, std::move(reply)));
 }
 
@@ -95,7 +95,7 @@ void revoke_keys(const ApiCall& call, ReplyCallback reply) {
     return reply(std::unexpected(minimums.error()));
   }
   call.state.config.revocations->merge_minimums(*minimums);
-  call.state.revocation_store.synchronize_list(
+  call.state.revocation_store.synchronize_with_retries(
       describe_after_success(call, describe_enforcement, std::move(reply)));
 }
 

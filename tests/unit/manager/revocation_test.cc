@@ -37,6 +37,22 @@ TEST_F(Revocations, AreStoredBeforeTheReplyAndNeverLowered) {
   EXPECT_TRUE(other_authority.check_key({{"host", "x"}, 0}));
 }
 
+TEST_F(Revocations, AreStoredAlthoughOneEtcdRequestTimesOut) {
+  const Json owners = {{"owners", {{{"role", "host"}, {"name", "y"}}}}};
+  for (const auto& [path, body] :
+       {std::pair("/v1/revocations", make_body("host", "x", 2)), {"/v1/key-owners", owners}}) {
+    SimMetadata& metadata = cluster.get_metadata();
+    metadata.set_available(false);
+    process.schedule_after(metadata.get_options().timeout / 2,
+                           [&] { metadata.set_available(true); });
+    send_request("POST", path, body);
+  }
+  RevocationList list;
+  ASSERT_TRUE(synchronize_list(list));
+  EXPECT_FALSE(list.check_key({{"host", "x"}, 0}));
+  EXPECT_TRUE(list.get_known_owners().contains({"host", "y"}));
+}
+
 TEST_F(Revocations, BadInputChangesNothing) {
   Json body = make_body("host", "x", 1);
   body["revocations"].push_back(make_body("hosts", "y", 1)["revocations"][0]);

@@ -85,6 +85,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [An unusable host state file](unwritable-host-state.md)
 - [A vhost-user-blk client for the load generator and the audit](vhost-user-client.md)
 - [vhost-user-blk](vhost-user.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 
 ## Reviews and test runs
 

@@ -6,3 +6,70 @@
 It cannot say what limits 1.2 million units/s when every server has cores of its own: the servers' logic threads, the agents, the network, or waiting for the slowest server.
 That decides what to speed up first. 96 server machines of 4 cores carried 520,000 units/s with 0.2.1, so the smallest pool that might carry the target has 96 of 8 cores,
 and 100 such machines for the 400 agents and their load generators.
+
+## Method
+
+`scenarios/dunvale.toml` (400 hosts, 12,000 disks, 89% reserved) ran through `scenarios/machines/run-scenario` at commit f2b0da5, with TLS and default settings, once at the full 1.2 million device units/s and once at 576,000.
+The reserved disks had vhost-user's depth of 64, because a round trip takes 3 ms or more. server-1 was killed at 42 s; no other fault was injected. No machine was left out.
+The machines are virtual, and their network is a tunnel that runs on their own cores. `report_time.py` made the tables from samples once a second, so times are late by up to 1.5 s.
+
+**The limit** is the lower of the modelled devices (1.2 million) and plain TCP in the same pattern on the same machines. `flowdisk-tcp-probe` carried **2.3 million** transfers/s from 400 clients, one outstanding per pair.
+The servers were unequal: 9,300 for the slowest, 15,600 for the tenth slowest, 24,300 for the median. Writes cannot avoid a server, so a pool that spreads everything evenly is bound to 96 x 9,300 = 890,000.
+
+## The table, at f2b0da5
+
+| | Full rate | Half rate | Limit at the full rate |
+| --- | --- | --- | --- |
+| device units/s in the storm | 937,000 (78.5%) | 536,000 (93.5%) | 1,200,000: we are at 1.28 times the least time |
+| reservation windows met | **28.0%** | **85.4%** | 100% |
+| P1, P2, P4; longest stall | held; 9.45 s | held; 8.35 s | |
+| runs of missed windows with an event | 550 of 550 | 217 of 217 | |
+| evictions of running servers | 4, for 7 to 20 s each | 1, for 11 s | |
+| *Seconds until half, 90% and the last had finished* | | | |
+| servers are up and measured | 5.2, 5.2, 5.2 | 2.8, 4.0, 4.0 | not counted; the machines' own starts differ by seconds |
+| hosts are connected | 6.5, 6.5, 6.5 | 5.3, 5.3, 5.3 | |
+| a machine's 120 disks are attached | 12.9, 13.8, 13.9 | 9.0, 9.2, 9.3 | about 2: 48,000 etcd keys in transactions of 128, at 5 ms each (computed) |
+| a server has rebuilt its part of server-1 | 2.6, 10.0, 24.3 | 4.8, 8.8, 19.8 | 2.9: 329 MB to 32 servers at their floor of 3.5% (computed) |
+| a host has drained and read back | 5.1, 5.2, 15.2 | 5.6, 5.8, 6.2 | |
+| *Single requests in the agent, p50 and p99 in ms* | | | |
+| read | 7.8, 57 | 6.3, 47 | 3: one round trip |
+| write | 20.7, 626 | 17.0, 140 | 4: one round trip and one flush |
+| mean read: in the host, the network, the server | 2.0, 7.6, 5.1 | 1.6, 4.9, 8.9 | |
+| mean write: in the host, the network, the server | 12.6, 15.7, 35.4 | 12.6, 7.9, 16.8 | |
+| a settlement disk's client; a payment disk's, from its schedule | 16, 460; 7,050, 26,400 | 29, 99; 14, 10,200 | |
+
+Cores of 8, per machine, from 22 to 42 s at the full rate. "Other" is the tunnel and the kernel's packet processing.
+
+| | flowdisk computes | flowdisk in the kernel | Load generator | Other | Stolen by the hypervisor | Idle | Logic threads run | Drive busy | MB/s sent |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| the most idle 90% of the servers | 0.44 | 0.32 | | 1.97 | 1.00 | 4.25 | 0.69 | 86% | 45 |
+| the other 9 | 0.36 | 0.27 | | 1.28 | **3.42** | 2.65 | 0.47 | 76% | 35 |
+| the most idle 90% of the host machines, with 4 agents each | 0.52 | 0.41 | 0.41 | 1.18 | 1.22 | 4.22 | 0.92 | 3% | 42 |
+| the other 10 | 0.34 | 0.38 | 0.40 | 0.57 | **4.39** | 1.91 | 0.71 | 18% | 29 |
+
+## Why the last were last
+
+**The machines mostly waited, and they waited for the same few servers.** A server's write latency follows its stolen time (rank correlation 0.82 and 0.71).
+
+| Rank by write latency, of 96 | Units/s | In the network, ms | In the server, ms | Cores stolen, of 8 |
+| --- | --- | --- | --- | --- |
+| median | 10,581 | 7.0 | 7.7 | 1.1 |
+| 87th | 5,192 | 14.7 | 26.8 | 2.5 |
+| 94th | 1,228 | 59.9 | 263 | 3.9 |
+| 95th | 3,021 | 81.5 | 308 | 3.9 |
+| 96th | 5,760 | 67.2 | 332 | 3.7 |
+
+- Every disk writes to every server. A disk of 2,000 IOPS with 64 in flight can afford a mean of 32 ms. Three servers at 380 ms get 6% of the writes, which alone adds 22 ms to the mean write.
+- The hosts' own machines matter less. At the full rate, the quarter with the least stolen time met 28% of their windows before the kill, and the worst tenth 14%. At half the rate, 90% and 61%.
+- Eviction did not help. One server is out at a time, it returns after 7 to 20 s, and two of the three slowest were never evicted. The last three of the rebuild's row are evicted servers that caught up: a tail that we made.
+- Most events name the cause `failover` (4,627 of 5,487), because some group is always degraded. The true cause was a slow server.
+
+## What follows
+
+1. **The tail first.** Several slow servers must be out of the write path at once, without a rebuild, chosen by their latency against their peers'. Hedged reads cover the rest.
+2. **Then less work per request.** A server spends 77 us of CPU time per unit and an agent about 130 us, against 17 to 26 us for a saturated server in the prototype: each request is a wakeup and a packet.
+   The server's logic thread is 69% busy at 10,000 units/s, which queues, and the tunnel costs 2.6 times as much as the server, in proportion to the packets.
+3. A server's drive is 86% busy with small flushes at either rate, so a write waits for the commit before its own.
+
+A wrong guess: `reservation_scale` fell to 0.55, which looked like a controller that throttled everyone. It only describes the unmet flows.
+Another: the first report showed 1.5 cores of each host "on disk". The kernel counts a wait in io_uring as iowait.

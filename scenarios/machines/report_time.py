@@ -31,6 +31,8 @@ class Machine:
         first, *_, last = [row for row in self.samples if start_time <= row["time"] <= end_time]
         seconds = last["time"] - first["time"]
         rates = {key: (last[key] - first.get(key, 0)) / seconds for key in last}
+        # The kernel counts a thread that waits in io_uring as iowait, also for a socket.
+        rates["idle"] += rates["iowait"]
         return collections.defaultdict(float, rates)
 
 
@@ -51,7 +53,9 @@ def read_machine(directory: Path) -> Machine:
 def print_table(header: str, rows: Iterable[Sequence[object]]) -> None:
     print(f"\n| {header} |\n|" + " --- |" * (header.count("|") + 1))
     for row in rows:
-        cells = [f"{float(f'{cell:.3g}'):g}" if isinstance(cell, float) else str(cell) for cell in row]
+        cells = [
+            f"{float(f'{cell:.3g}'):g}" if isinstance(cell, float) else str(cell) for cell in row
+        ]
         print(f"| {' | '.join(cells)} |")
 
 
@@ -108,8 +112,9 @@ def describe_machine_time(label: str, rates: list[Json]) -> list[object]:
     processes = [compute_mean("node_user"), compute_mean("node_system")]
     processes.append(compute_mean("load_user", "load_system"))
     other = compute_mean("user", "nice", "system", "irq", "softirq") - sum(processes)
-    states = [compute_mean(key) for key in ("steal", "iowait", "idle", "loop_run", "loop_wait")]
-    return [label, len(rates), *processes, other, *states, compute_mean("sent_bytes") / 1e6]
+    states = [compute_mean(key) for key in ("steal", "idle", "loop_run", "loop_wait")]
+    transfers = [compute_mean("device_busy"), compute_mean("sent_bytes") / 1e6]
+    return [label, len(rates), *processes, other, *states, *transfers]
 
 
 def list_client_latencies(hosts: list[Machine]) -> Iterable[list[object]]:
@@ -175,7 +180,7 @@ def main() -> None:
             rows.append(describe_machine_time(f"{role}s, the others", role_rates[count:]))
     print_table(
         "Cores in the storm | Count | Nodes, user | Nodes, kernel | Load generator | Other | Stolen"
-        " | On disk | Idle | Loops run | Loops wait for a core | MB/s sent",
+        " | Idle | Loops run | Loops wait for a core | Drive busy | MB/s sent",
         rows,
     )
     sample = [row for row in pool if row["time"] <= period[1]][-1]

@@ -20,6 +20,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Throttled and small devices](device-health-and-space.md)
 - [The device scheduler: what stays, and what it delivers](device-scheduler.md)
 - [An etcd member that starts without data](etcd-member-rejoin.md)
+- [One slow etcd request failed `cluster up`](etcd-timeout-at-cluster-up.md)
 - [A new etcd cluster token for each bootstrap](etcd-token.md)
 - [The identity of an export](export-identity.md)
 - [Where the time of a failover went](failover-stalls.md)

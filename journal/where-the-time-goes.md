@@ -28,7 +28,7 @@ The servers were unequal: 9,300 for the slowest, 15,600 for the tenth slowest, 2
 | *Seconds until half, 90% and the last had finished* | | | |
 | servers are up and measured | 5.2, 5.2, 5.2 | 2.8, 4.0, 4.0 | not counted; the machines' own starts differ by seconds |
 | hosts are connected | 6.5, 6.5, 6.5 | 5.3, 5.3, 5.3 | |
-| a machine's 120 disks are attached | 12.9, 13.8, 13.9 | 9.0, 9.2, 9.3 | about 2: 48,000 etcd keys in transactions of 128, at 5 ms each (computed) |
+| a machine's 120 disks are attached | 12.9, 13.8, 13.9 | 9.0, 9.2, 9.3 | about 2: at least 48,000 etcd keys in transactions of 128, at 5 ms each (computed) |
 | a server has rebuilt its part of server-1 | 2.6, 10.0, 24.3 | 4.8, 8.8, 19.8 | 2.9: 329 MB to 32 servers at their floor of 3.5% (computed) |
 | a host has drained and read back | 5.1, 5.2, 15.2 | 5.6, 5.8, 6.2 | |
 | *Single requests in the agent, p50 and p99 in ms* | | | |
@@ -61,7 +61,7 @@ Cores of 8, per machine, from 22 to 42 s at the full rate. "Other" is the tunnel
 
 - Every disk writes to every server. A disk of 2,000 IOPS with 64 in flight can afford a mean of 32 ms. Three servers at 380 ms get 6% of the writes, which alone adds 22 ms to the mean write.
 - The hosts' own machines matter less. At the full rate, the quarter with the least stolen time met 28% of their windows before the kill, and the worst tenth 14%. At half the rate, 90% and 61%.
-- Eviction did not help. One server is out at a time, it returns after 7 to 20 s, and two of the three slowest were never evicted. The last three of the rebuild's row are evicted servers that caught up: a tail that we made.
+- Eviction did not help. One server is out at a time, it returns after 7 to 20 s, and two of the three slowest were never evicted. The last three of the rebuild's row are servers that had been evicted, and were catching up.
 - Most events name the cause `failover` (4,627 of 5,487), because some group is always degraded. The true cause was a slow server.
 
 ## What follows

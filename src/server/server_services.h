@@ -4,6 +4,8 @@
 #include <memory>
 
 #include "protocol/manager_link.h"
+#include "server/layers/exclusive_space_counter.h"
+#include "server/layers/extent_collector.h"
 #include "server/membership/membership.h"
 #include "server/repair/scrubber.h"
 #include "server/repair/torn_write_recovery.h"
@@ -43,11 +45,13 @@ class ServerServices {
   RepairQueue repairs_;
   TornWriteRecovery torn_writes_{context_, monitor_.get_links()};
   Scrubber scrubber_;
+  ExtentCollector extent_collector_{context_};
   IoService io_;
   ConnectionTable connections_;
   AddressListeners listeners_;
   std::unique_ptr<ManagerLink> manager_;
   OrphanScanner orphan_scanner_{context_, *manager_};
+  ExclusiveSpaceCounter exclusive_space_{context_, *manager_};
   uint64_t corrupt_extent_count_ = 0;
   bool was_full_ = false;
   bool was_saturated_ = false;

@@ -18,7 +18,6 @@
 namespace flowdisk {
 namespace {
 
-constexpr uint64_t kDiskCount = 32;
 constexpr uint64_t kGroupCount = 64;
 constexpr uint64_t kStripeBytes = 256 * kKiB;
 constexpr int kRestartCount = 3;
@@ -31,6 +30,7 @@ struct Options {
   uint64_t data_bytes = 0;
   double fill_share = 0.8;
   uint64_t block_bytes = kUnitBytes;
+  uint64_t disk_count = 32;
   uint64_t depth = 64;
   double skew = 1;
   double warmup_passes = 2;
@@ -100,8 +100,8 @@ class Benchmark {
   };
 
   Address get_address(uint64_t block) const {
-    const DiskId disk = block % kDiskCount + 1;
-    const uint64_t offset = block / kDiskCount * options_.block_bytes;
+    const DiskId disk = block % options_.disk_count + 1;
+    const uint64_t offset = block / options_.disk_count * options_.block_bytes;
     const uint64_t stripe = offset / kStripeBytes;
     return {static_cast<GroupId>((disk + stripe) % kGroupCount),
             disk,
@@ -136,7 +136,7 @@ class Benchmark {
                                 : options_.fill_share * store_->get_space_usage().capacity_bytes;
     const uint64_t fragment_blocks = kMaxFragmentBytes / options_.block_bytes;
     block_count_ = store::round_up(std::max<uint64_t>(1, data_bytes / options_.block_bytes),
-                                   kDiskCount * fragment_blocks);
+                                   options_.disk_count * fragment_blocks);
     sequences_.resize(options_.discards_data ? 0 : block_count_);
     initial_heap_ = get_heap_size();
     if (options_.fills_sequentially) {
@@ -144,7 +144,8 @@ class Benchmark {
       uint64_t fragment = 0;
       run_phase("fill", block_count_ / fragment_blocks, Options().depth, [&](Task on_done) {
         const uint64_t first_block =
-            fragment / kDiskCount * kDiskCount * fragment_blocks + fragment % kDiskCount;
+            fragment / options_.disk_count * options_.disk_count * fragment_blocks +
+            fragment % options_.disk_count;
         ++fragment;
         put_block(first_block, std::move(on_done));
       });
@@ -220,7 +221,7 @@ class Benchmark {
         data = Buffer::allocate_zeroed(range.length);
         for (uint64_t offset = 0; offset < range.length; offset += kSectorBytes) {
           std::memcpy(data.data() + offset, &sequence, sizeof(sequence));
-          sequences_[block + offset / options_.block_bytes * kDiskCount] = sequence;
+          sequences_[block + offset / options_.block_bytes * options_.disk_count] = sequence;
         }
       }
       store_->advance_watermark(disk,
@@ -256,6 +257,7 @@ class Benchmark {
     start_request_ = std::move(start_request);
     latencies_.clear();
     completed_count_ = 0;
+    max_step_seconds_ = 0;
     const StorageCounters before = storage_.get_counters();
     const double cpu_start = get_cpu_seconds();
     const Time start = std::chrono::steady_clock::now();
@@ -269,13 +271,13 @@ class Benchmark {
     std::ranges::sort(latencies_);
     fmt::print(
         "{:13} {:7.0f} IOPS, CPU {:5.2f} us, p50 {:5} us, p99 {:5} us, device operations {:.2f} "
-        "({:.3f} reads), amplification: write {:.2f}, read {:.2f}\n",
+        "({:.3f} reads), amplification: write {:.2f}, read {:.2f}, longest step {:.1f} ms\n",
         name, count / seconds, 1e6 * cpu_seconds / count, latencies_[latencies_.size() / 2] / 1us,
         latencies_[latencies_.size() * 99 / 100] / 1us,
         (after.operation_count - before.operation_count) / count,
         (after.read_count - before.read_count) / count,
         (after.written_bytes - before.written_bytes) / request_bytes,
-        (after.read_bytes - before.read_bytes) / request_bytes);
+        (after.read_bytes - before.read_bytes) / request_bytes, 1e3 * max_step_seconds_);
   }
 
   void start_work() {
@@ -295,10 +297,12 @@ class Benchmark {
     }
     while (step_count_ < get_max_step_count()) {
       ++step_count_;
+      const double cpu_start = get_cpu_seconds();
       store_->run_maintenance_step([this](MaintenanceCost) {
         --step_count_;
         start_work();
       });
+      max_step_seconds_ = std::max(max_step_seconds_, get_cpu_seconds() - cpu_start);
     }
     if (remaining_count_ > 0 && pending_count_ == 0 && step_count_ == 0) {
       throw std::runtime_error("the store is full: lower --fill or --data");
@@ -333,6 +337,8 @@ class Benchmark {
   uint64_t remaining_count_ = 0;
   uint64_t pending_count_ = 0;
   uint64_t completed_count_ = 0;
+  /// The CPU time for which a call of `run_maintenance_step` blocked the loop.
+  double max_step_seconds_ = 0;
   std::vector<Duration> latencies_;
 };
 
@@ -351,6 +357,8 @@ int run_program(int argument_count, char** arguments) {
   app.add_option("--block", options.block_bytes, "Request size")
       ->transform(as_size)
       ->check(CLI::IsMember({512, 1024, 2048, 4096, 8192, 16384, 32768, 65536}));
+  app.add_option("--disks", options.disk_count, "Disks, each of which is striped over 64 groups")
+      ->check(CLI::Range(1, 1'000'000));
   app.add_option("--depth", options.depth, "Requests in flight in the overwrite and read phases")
       ->check(CLI::Range(1, 4096));
   app.add_option("--skew", options.skew,

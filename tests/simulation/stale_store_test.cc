@@ -334,6 +334,7 @@ TEST_F(StaleStore, AdjacentTrimsOfHolesAreMergedWhileThePartnerIsDown) {
     ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {offset, kUnitBytes}));
   }
   std::vector<ByteRange> ranges;
+  const RangePin pin = server.inspect_range(create_key_range(0, disk.get_id(), {0, kMiB}));
   server.get_role().get_store()->visit_extents(0, {disk.get_id(), 0}, {disk.get_id(), kMiB},
                                                [&](const Extent& extent) {
                                                  ranges.push_back(extent.range);

@@ -40,8 +40,19 @@ class TornCommit : public LastCommitFixture {
  protected:
   void tear_write(std::initializer_list<ServerId> servers) {
     SingleGroupCluster::delay_messages(cluster.get_host(0), [](const Message&) { return true; });
+    // A commit that a peer or etcd has heard of was durable, and cannot be torn.
+    std::vector<SimNetwork::PartitionId> partitions;
+    for (const ServerId server : servers) {
+      for (const LinkFilter& link :
+           cluster.list_outgoing_links({cluster.get_server(server).get_name()})) {
+        partitions.push_back(cluster.get_network().block_one_way(link));
+      }
+    }
     cluster.start_write();
     damage_last_write(servers);
+    for (const auto partition : partitions) {
+      cluster.get_network().heal(partition);
+    }
     for (const ServerId server : servers) {
       rewind_sync_mark(cluster.get_server(server).device);
     }

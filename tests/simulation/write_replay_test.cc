@@ -505,6 +505,7 @@ class RawReplay : public WriteReplay {
   }
 
   std::vector<Extent> list_extents() {
+    const RangePin pin = server.inspect_range(create_key_range(0, request.disk(), kHole));
     return list_versions(get_store(), 0, request.disk(), kHole);
   }
   void expect_unchanged_store() { EXPECT_THAT(list_extents(), IsEmpty()); }

@@ -66,7 +66,13 @@ std::vector<StoredSector> list_stored_sectors(const SimDevice& device) {
 }
 
 uint64_t find_first_commit(const SimDevice& device) {
-  return list_stored_sectors(device).front().device_offset - kStorageAlignment;
+  const uint64_t offset = list_stored_sectors(device).front().device_offset - kStorageAlignment;
+  const store::Superblock superblock = read_superblock(device);
+  const auto header = store::decode_commit_header(device.read_now(offset, store::kPageBytes).span(),
+                                                  offset, superblock);
+  return header && header->position.sequence >= superblock.replay_start.sequence
+             ? offset
+             : superblock.replay_start.offset;
 }
 
 void set_commit_unreadable(SimDevice& device, uint64_t offset, bool is_unreadable) {

@@ -21,7 +21,8 @@ struct StoredSector {
 std::optional<StoredSector> read_stored_sector(const SimDevice& device, uint64_t device_offset);
 /// Returns the durable client sectors by ascending device offset.
 std::vector<StoredSector> list_stored_sectors(const SimDevice& device);
-/// Returns the device offset of the header of the commit that holds the first stored sector.
+/// Returns the device offset of the header of the commit that holds the first stored sector. If
+/// recovery does not read that commit, returns the offset of the first one that it reads.
 uint64_t find_first_commit(const SimDevice& device);
 /// Makes the first page of the commit at `offset` and of its trailer unreadable, or readable again.
 void set_commit_unreadable(SimDevice& device, uint64_t offset, bool is_unreadable = true);

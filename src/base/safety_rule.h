@@ -64,6 +64,12 @@ enum class SafetyRule : uint8_t {
   kKeepIntactVersion,
   /// A write in a damaged last commit is undone only after its witnesses have answered.
   kAskAboutTornWrite,
+  /// Each segment of a change journal starts with the ranges that are in doubt.
+  kJournalInDoubt,
+  /// A member gets a cursor into its partner's journal only while it is complete.
+  kStoreCursorWhileComplete,
+  /// A catch-up from a cursor also compares the member's own writes in doubt.
+  kCompareOwnDoubts,
   /// After a server's restart, a host replays the writes that no recorded position covers.
   kReplayWrites,
 };

@@ -48,7 +48,9 @@ void kill_selected(const Arguments& arguments) {
   signal_nodes(select_nodes(arguments), SIGKILL, ProcessState::kStopped);
 }
 
-void stop_selected(const Arguments& arguments) { stop_nodes(select_nodes(arguments)); }
+void stop_selected(const Arguments& arguments) {
+  stop_nodes(select_nodes(arguments), arguments.contains("--planned"));
+}
 
 void pause_selected(const Arguments& arguments) {
   signal_nodes(select_nodes(arguments), SIGSTOP, ProcessState::kPaused);
@@ -110,7 +112,12 @@ Command create_cluster_command() {
       {"down", "Stop every node and keep the data", {}, shut_down_cluster},
       {"ps", "List the nodes", {kJsonFlag}, list_processes},
       {"kill", "End nodes with SIGKILL", {nodes}, kill_selected},
-      {"stop", "End nodes with SIGTERM", {nodes}, stop_selected},
+      {"stop",
+       "End nodes cleanly",
+       {nodes,
+        {"--planned", "Send servers SIGTERM, as a reboot does, so that no rebuild starts",
+         Parameter::Kind::kFlag}},
+       stop_selected},
       {"pause", "Suspend nodes with SIGSTOP", {nodes}, pause_selected},
       {"resume", "Continue paused nodes", {nodes}, resume_selected},
       {"start", "Start stopped nodes", {nodes}, start_selected},

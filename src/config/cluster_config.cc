@@ -10,6 +10,7 @@
 
 #include "config/failure.h"
 #include "config/table_reader.h"
+#include "placement/leave.h"
 
 namespace flowdisk {
 namespace {
@@ -283,6 +284,9 @@ void parse_pool(TableReader& table, ClusterConfig& config) {
   config.deletion_retention =
       from_seconds(3600 * table.get_number("deletion_retention_hours",
                                            config.deletion_retention / 1h, 0, 24 * 365));
+  config.leave_timeout =
+      from_seconds(60 * table.get_number("leave_timeout_minutes", config.leave_timeout / 1min, 0,
+                                         kMaxLeaveTimeout / 1min));
   config.has_rebuild_reserve = table.get_boolean("rebuild_reserve", config.has_rebuild_reserve);
   config.store_format = table.get_integer("store_format", config.store_format, 1, 2);
   table.reject_unknown_keys();

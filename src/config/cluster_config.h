@@ -70,7 +70,8 @@ struct ClusterConfig {
   bool has_group_count = false;
   Duration read_lease = kReadLease;
   Duration scrub_period = 7 * 24h;
-  /// See `ServerConfig`.
+  /// For these two, see `ServerConfig`.
+  Duration leave_timeout = 15min;
   bool has_rebuild_reserve = true;
   /// 2 sets `ServerConfig::migrates_store`.
   uint32_t store_format = 1;

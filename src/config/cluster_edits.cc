@@ -67,8 +67,8 @@ std::string format_shared_settings(const ClusterConfig& cluster, NodeRole role) 
                   format_addresses(
                       cluster, role == NodeRole::kHost ? NodeRole::kCoordinator : NodeRole::kEtcd));
   if (role == NodeRole::kServer) {
-    text += fmt::format("{};{};{}", cluster.read_lease / 1ms, cluster.scrub_period / 1ms,
-                        cluster.has_rebuild_reserve);
+    text += fmt::format("{};{};{};{}", cluster.read_lease / 1ms, cluster.scrub_period / 1ms,
+                        cluster.has_rebuild_reserve, cluster.leave_timeout / 1ms);
   } else if (role == NodeRole::kManager) {
     text += fmt::format("{};{};{};{}", cluster.deletion_retention / 1ms, cluster.report_delay / 1ms,
                         cluster.is_granting, cluster.has_rebuild_reserve);

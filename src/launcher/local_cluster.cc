@@ -134,7 +134,7 @@ void LocalCluster::shut_down() const {
   std::vector<LocalNode> servers = nodes;
   std::erase_if(servers,
                 [](const LocalNode& node) { return node.get_role() != NodeRole::kServer; });
-  for (const int signal_number : {SIGSTOP, SIGTERM}) {
+  for (const int signal_number : {SIGSTOP, SIGINT}) {
     for (const LocalNode& server : servers) {
       server.send_signal(signal_number);
     }
@@ -168,9 +168,9 @@ void signal_nodes(std::span<const LocalNode> nodes, int signal_number, ProcessSt
   }
 }
 
-void stop_nodes(std::span<const LocalNode> nodes) {
+void stop_nodes(std::span<const LocalNode> nodes, bool is_planned) {
   for (const LocalNode& node : nodes) {
-    node.send_signal(SIGTERM);
+    node.send_signal(node.get_role() == NodeRole::kServer && !is_planned ? SIGINT : SIGTERM);
     node.send_signal(SIGCONT);
   }
   const Time deadline = std::chrono::steady_clock::now() + kStopGracePeriod;

@@ -44,7 +44,8 @@ class LocalCluster {
 
 /// Sends `signal_number` to all `nodes`, then waits until each has reached `state`.
 void signal_nodes(std::span<const LocalNode> nodes, int signal_number, ProcessState state);
-/// Sends SIGTERM, and SIGKILL to a process that outlasts a grace period.
-void stop_nodes(std::span<const LocalNode> nodes);
+/// Sends SIGTERM, and SIGKILL to a process that outlasts a grace period. A server gets SIGINT
+/// instead, and so requests no leave, unless `is_planned`.
+void stop_nodes(std::span<const LocalNode> nodes, bool is_planned = false);
 
 }  // namespace flowdisk

@@ -209,6 +209,7 @@ class NodeProcess {
                                    .managers = cluster_.list_addresses(NodeRole::kManager),
                                    .device_model = self_.device_model,
                                    .scrub_period = cluster_.scrub_period,
+                                   .leave_timeout = cluster_.leave_timeout,
                                    .read_lease = cluster_.read_lease,
                                    .device_warning = device_warning,
                                    .has_rebuild_reserve = cluster_.has_rebuild_reserve,
@@ -218,6 +219,7 @@ class NodeProcess {
                                    .get_cpu_time = read_thread_cpu_time,
                                    .revocations = revocations_->get_list()},
                                   [this](const Error& error) { stop_with_error(error); });
+    loop_->handle_signal(SIGTERM, [&] { server->prepare_stop([this] { loop_->stop(); }); });
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {
         server->set_model_speed(faults.device_speed);

@@ -53,6 +53,7 @@ bool is_valid_group(const pb::Group& group, uint32_t server_count) {
   return !group.members().empty() && std::ranges::all_of(group.members(), is_valid_member) &&
          std::ranges::all_of(group.home_servers(), is_valid_server) &&
          is_valid_server(group.former_member().server()) &&
+         is_valid_server(group.absent_server()) &&
          std::ranges::all_of(group.holdings(), is_valid_server, &pb::Holding::server) &&
          (!group.has_merge() || is_valid_merge(group.merge(), server_count));
 }

@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "placement/home_assignment.h"
+#include "placement/leave.h"
 #include "placement/machines.h"
 #include "placement/merge.h"
 #include "placement/partition.h"
@@ -246,6 +247,9 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
       group.clear_unused_epoch();
     }
     drop_redundant_holdings(group);
+    if (group.has_absent_server() && !can_continue_leave(next, group)) {
+      group.clear_absent_server();
+    }
     group.set_needs_tombstones(group.needs_tombstones() && may_restore_writes(next, group));
     if (group.SerializeAsString() != previous_group.SerializeAsString()) {
       group.set_revision(next.epoch());

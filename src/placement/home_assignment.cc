@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "placement/cluster_map.h"
+#include "placement/leave.h"
 #include "placement/machines.h"
 #include "placement/voluntary_eviction.h"
 
@@ -145,13 +146,13 @@ PlacementLoad::PlacementLoad(const pb::ClusterMap& map)
     : map_(map),
       server_count_(map.servers_size()),
       pair_counts_(server_count_ * server_count_),
-      is_on_slow_machine_(server_count_) {
+      is_on_leaving_machine_(server_count_) {
   for (ServerId evicted = 0; evicted < server_count_; ++evicted) {
-    const bool is_slow =
-        is_out_voluntarily(map.servers(evicted)) || is_departing(map.servers(evicted));
-    for (ServerId server = 0; server < server_count_ && is_slow; ++server) {
-      is_on_slow_machine_[server] =
-          is_on_slow_machine_[server] || share_machine(map, evicted, server);
+    const pb::ServerEntry& entry = map.servers(evicted);
+    const bool is_leaving = is_out_voluntarily(entry) || is_departing(entry) || is_on_leave(entry);
+    for (ServerId server = 0; server < server_count_ && is_leaving; ++server) {
+      is_on_leaving_machine_[server] =
+          is_on_leaving_machine_[server] || share_machine(map, evicted, server);
     }
   }
 }
@@ -168,7 +169,7 @@ std::optional<ServerId> PlacementLoad::choose_partner(
     ServerId partner, absl::FunctionRef<bool(ServerId)> is_eligible) const {
   const auto rank = [&](ServerId server) {
     return std::tuple(get_overlap(map_, server, partner), map_.servers(server).is_short_of_space(),
-                      is_on_slow_machine_[server], get_group_count(server),
+                      is_on_leaving_machine_[server], get_group_count(server),
                       get_pair_count(server, partner));
   };
   std::optional<ServerId> best;

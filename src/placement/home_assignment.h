@@ -38,8 +38,8 @@ class PlacementLoad {
   const pb::ClusterMap& map_;
   size_t server_count_;
   std::vector<int> pair_counts_;
-  /// A server of the same machine is out for its slowness, so this one may have to follow.
-  std::vector<bool> is_on_slow_machine_;
+  /// A server of the same machine is slow or on leave, so this one may have to follow.
+  std::vector<bool> is_on_leaving_machine_;
 };
 
 /// Adds `group_count` groups with home servers. Consecutive groups cycle through all servers, and

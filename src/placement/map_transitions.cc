@@ -67,6 +67,7 @@ void mark_removed(pb::ServerEntry& entry) {
   entry.set_mode(pb::ServerEntry::REMOVED);
   entry.set_is_up(false);
   entry.set_down_reason("removed");
+  entry.clear_leave_timeout_ms();
 }
 
 }  // namespace

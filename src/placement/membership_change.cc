@@ -72,6 +72,7 @@ void apply_join(pb::ClusterMap& next, const JoinRequest& request) {
   entry.set_capacity_bytes(request.capacity_bytes);
   entry.set_is_up(true);
   entry.clear_down_reason();
+  entry.clear_leave_timeout_ms();
 }
 
 void apply_eviction(pb::ServerEntry& entry, const Eviction& eviction) {
@@ -126,6 +127,13 @@ pb::ClusterMap change_membership(const pb::ClusterMap& map, const MembershipChan
   for (const Eviction& eviction : change.evictions) {
     apply_eviction(*next.mutable_servers(eviction.server), eviction);
   }
+  for (const LeaveTime& time : change.leave_times) {
+    next.mutable_servers(time.server)->set_leave_time_ms(time.time_ms);
+  }
+  for (const Leave& leave : change.leaves) {
+    start_leave(next, leave);
+  }
+  end_expired_leaves(next);
   reconcile_groups(map, next);
   mark_unused_epochs(next);
   return next;

@@ -7,7 +7,7 @@
 #include <utility>
 #include <vector>
 
-#include "placement/cluster_map.h"
+#include "placement/leave.h"
 #include "placement/store_position.h"
 
 namespace flowdisk {
@@ -55,6 +55,9 @@ struct MembershipChange {
   /// Each is replaced in the groups that have another full copy.
   std::vector<Eviction> evictions;
   std::vector<Departure> departures;
+  /// Each passes `check_leave`.
+  std::vector<Leave> leaves;
+  std::vector<LeaveTime> leave_times;
   /// The second server leaves `pb::ServerEntry::unreachable_servers` of the first.
   std::vector<std::pair<ServerId, ServerId>> reconnections;
   /// Their `eviction_count` is reset.
@@ -62,7 +65,7 @@ struct MembershipChange {
 
   bool is_empty() const {
     return promotions.empty() && joins.empty() && evictions.empty() && departures.empty() &&
-           reconnections.empty() && stable_servers.empty();
+           leaves.empty() && leave_times.empty() && reconnections.empty() && stable_servers.empty();
   }
 };
 

@@ -13,6 +13,7 @@
 
 namespace flowdisk {
 
+class ChangeJournal;
 struct ServerConfig;
 
 /// What every service of a server uses. It exists once the store is open and the map is known.
@@ -28,6 +29,7 @@ struct ServerContext {
   PositionRecorder& positions;
   const ServerConfig& config;
   RollbackState& rollbacks;
+  ChangeJournal& journal;
 };
 
 }  // namespace flowdisk

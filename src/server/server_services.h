@@ -26,6 +26,7 @@ class ServerServices {
   Result<> listen(std::span<const std::string> addresses) { return listeners_.start(addresses); }
   void handle_map(bool has_server_changed);
   void broadcast_map() { membership_.broadcast_map(); }
+  void prepare_stop(Task on_ready) { membership_.prepare_stop(std::move(on_ready)); }
   void handle_corruption(GroupId group, DiskId disk, ByteRange range);
 
  private:

@@ -32,6 +32,14 @@ class StagedStorageServer final : public StorageServer {
     return positions_ ? positions_->create_transaction() : std::nullopt;
   }
 
+  void prepare_stop(Task on_ready) override {
+    if (services_) {
+      services_->prepare_stop(std::move(on_ready));
+    } else {
+      on_ready();
+    }
+  }
+
   void set_model_speed(double speed) override {
     model_speed_ = speed;
     if (device_) {
@@ -46,7 +54,12 @@ class StagedStorageServer final : public StorageServer {
               if (services_) {
                 services_->handle_corruption(group, disk, range);
               }
-            })};
+            }),
+            .on_change = [this](GroupId group, DiskId disk, ByteRange range) {
+              if (journal_) {
+                journal_->record_change(group, disk, range);
+              }
+            }};
   }
 
   void handle_store(Result<std::unique_ptr<BlockStore>> store) {
@@ -94,6 +107,7 @@ class StagedStorageServer final : public StorageServer {
       store_->permit_migration();
     }
     if (services_) {
+      journal_->handle_map();
       services_->handle_map(has_server_changed);
     } else {
       start_services_if_ready();
@@ -104,10 +118,12 @@ class StagedStorageServer final : public StorageServer {
     if (!is_measured_ || !maps_->has_map()) {
       return;
     }
+    journal_.emplace(loop_, *store_, *maps_);
     data_limit_.emplace(loop_, *store_, *maps_, config_.has_rebuild_reserve);
-    services_.emplace(ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_,
-                                    queue_delay_, load_, *positions_, config_, rollbacks_},
-                      network_, metadata_, config_);
+    services_.emplace(
+        ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_, queue_delay_, load_,
+                      *positions_, config_, rollbacks_, *journal_},
+        network_, metadata_, config_);
     if (const Result<> listening = services_->listen(config_.listen_addresses); !listening) {
       fail(listening.error());
     }
@@ -129,6 +145,7 @@ class StagedStorageServer final : public StorageServer {
   std::optional<Error> fatal_error_;
   double model_speed_ = 1;
   bool is_measured_ = false;
+  std::optional<ChangeJournal> journal_;
   std::optional<StoreOpener> opener_;
   std::unique_ptr<BlockStore> store_;
   std::unique_ptr<DeviceQueue> device_;

@@ -30,6 +30,9 @@ struct ServerConfig {
   std::optional<DeviceModelConfig> device_model;
   /// The target duration of one scrub pass over all stored data.
   Duration scrub_period = 7 * 24h;
+  /// How long the leaves of `StorageServer::prepare_stop` may last in sum. At most
+  /// `kMaxLeaveTimeout`. 0 makes every stop a failure.
+  Duration leave_timeout = 15min;
   /// At most `kReadLease`. 0 confirms the group epoch with the other members for every read.
   Duration read_lease = kReadLease;
   /// Status lists this as a problem, unless it is empty.
@@ -61,6 +64,9 @@ class StorageServer {
   virtual bool is_serving() const = 0;
   /// Returns null until recovery has ended.
   virtual const BlockStore* get_store() const = 0;
+  /// Requests a leave (placement/leave.h). The caller ends the process after `on_ready`, which runs
+  /// within 3 s, possibly inside this call.
+  virtual void prepare_stop(Task on_ready) = 0;
   /// Returns what the process must commit when it stops, after its last reply to a host.
   virtual std::optional<MetadataTransaction> create_final_transaction() const = 0;
   /// For test clusters: changes the speed of the device model.

@@ -398,6 +398,43 @@ void restart_with_recent_image_and_without_partner(SingleGroupCluster& cluster) 
   cluster.read_block();
 }
 
+void acknowledge_old_write_without_member(SingleGroupCluster& cluster) {
+  cluster.start_partial_write(0);
+  cluster.run_for(5s);
+  cluster.crash_and_evict(1);
+  cluster.run_for(3s);
+}
+
+void interrupt_catch_up(SingleGroupCluster& cluster) {
+  cluster.crash_and_evict(1);
+  cluster.write_block();
+  cluster.block_backfill(1);
+  cluster.get_server(1).start();
+  cluster.wait_until_up(1);
+  for (int count = 0; count < 3; ++count) {
+    cluster.run_for(2s);
+    cluster.disk.write_range({4 * kUnitBytes, kUnitBytes});
+  }
+  cluster.run_for(3s);
+}
+
+void catch_up_before_write_in_doubt_is_replaced(SingleGroupCluster& cluster) {
+  // The journal then no longer has the first write of the block.
+  for (int count = 0; count < 3; ++count) {
+    cluster.disk.write_range({4 * kUnitBytes, kUnitBytes});
+    cluster.run_for(3s);
+  }
+  cluster.leave_write_in_doubt(1);
+  cluster.crash_and_evict(1);
+  cluster.move_disk();
+  cluster.read_block();
+  SingleGroupCluster::delay_messages(cluster.get_server(1), [](const Message& message) {
+    return !message.peer.sync_reply().extents().empty();
+  });
+  cluster.get_server(1).start();
+  cluster.run_for(20s);
+}
+
 struct Counterexample {
   SafetyRule rule;
   const char* name;
@@ -442,6 +479,9 @@ constexpr Counterexample kCounterexamples[] = {
     {kKeepIntactVersion, "KeepIntactVersionOfSubstitute",
      rebuild_from_corrupt_write_after_substitute_failed},
     {kKeepIntactVersion, "KeepIntactVersionInMove", drain_partner_of_corrupt_write},
+    {kJournalInDoubt, "JournalInDoubt", acknowledge_old_write_without_member},
+    {kStoreCursorWhileComplete, "StoreCursorWhileComplete", interrupt_catch_up},
+    {kCompareOwnDoubts, "CompareOwnDoubts", catch_up_before_write_in_doubt_is_replaced},
     {kAskAboutTornWrite, "AskAboutTornWrite", damage_last_commit_and_start_partner_late},
     {kReplayWrites, "ReplayWrites", restart_with_recent_image_and_without_partner},
 };

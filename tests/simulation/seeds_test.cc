@@ -28,6 +28,11 @@ INSTANTIATE_TEST_SUITE_P(SecondFormat, SlowSeeds,
                          testing::Range(kFirstIndexSeed, kFirstIndexSeed + 2 * kSeedsPerTest,
                                         kSeedsPerTest));
 
+INSTANTIATE_TEST_SUITE_P(Leaves, SlowSeeds,
+                         testing::Values(kLeaveSeedOffset, kFirstIndexSeed + kLeaveSeedOffset));
+
+TEST(Seeds, PassWithLeaves) { expect_seeds_pass(kLeaveSeedOffset + kSeedsPerTest, 5); }
+
 TEST(Seeds, PassInTheSecondFormat) { expect_seeds_pass(kFirstIndexSeed, 8); }
 
 TEST(SlowLargePoolSeeds, Pass) { expect_seeds_pass(kFirstLargePoolSeed, 3); }

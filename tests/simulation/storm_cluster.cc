@@ -55,17 +55,21 @@ StormCluster::StormCluster(ClusterOptions options, double server_units_per_secon
 }
 
 double StormCluster::expect_promises_held(Duration max_stall) {
-  EXPECT_THAT(finish_and_list_violations(), testing::IsEmpty());
+  return sim::expect_promises_held(*this, max_stall);
+}
+
+double expect_promises_held(SimCluster& cluster, Duration max_stall) {
+  EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
   double stall_seconds = 0;
-  for (const auto& disk : get_disks()) {
-    const check::Period stall = find_longest_stall(get_plan(), disk->get_record());
+  for (const auto& disk : cluster.get_disks()) {
+    const check::Period stall = find_longest_stall(cluster.get_plan(), disk->get_record());
     EXPECT_LT(stall.get_length(), to_seconds(max_stall))
         << disk->get_name() << " from " << stall.start;
     stall_seconds = std::max(stall_seconds, stall.get_length());
   }
   fmt::print("longest stall: {:.3f} s; with the draining of queues: {:.3f} s\n", stall_seconds,
-             get_longest_stall());
-  expect_intact_copies(*this);
+             cluster.get_longest_stall());
+  expect_intact_copies(cluster);
   return stall_seconds;
 }
 

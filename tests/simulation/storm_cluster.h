@@ -16,6 +16,8 @@ class StormCluster : public SimCluster {
   double expect_promises_held(Duration max_stall);
 };
 
+/// Like `StormCluster::expect_promises_held`, for any cluster.
+double expect_promises_held(SimCluster& cluster, Duration max_stall);
 /// Waits for two complete members in each group, reads both copies of each disk, and expects P1 and
 /// P2. Requires idle clients.
 void expect_intact_copies(SimCluster& cluster);

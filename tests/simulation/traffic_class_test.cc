@@ -237,7 +237,8 @@ TEST_F(RebuildConnections, HeartbeatsAndReadsContinueWhileTheCopyIsBlocked) {
     int count = 0;
     cluster.get_server(0).frame_filter = [&count](const Identity&, const Frame& frame) {
       pb::PeerMessage message;
-      count += frame.type == MessageType::kPeer && frame.parse(message) && message.has_sync_reply();
+      count += frame.type == MessageType::kPeer && frame.parse(message) &&
+               message.has_sync_reply() && message.sync_reply().cursors().empty();
       return kDeliverFrame;
     };
     cluster.run_for(duration);

@@ -389,7 +389,13 @@ TEST_F(WriteReplay, ReachesAMergeWhoseBaseWasRolledBack) {
   server.device.restore_image(image);
   server.start();
   cluster.get_server(2).frame_filter = nullptr;
-  ASSERT_TRUE(cluster.wait_until([&] { return find_merge(cluster.get_map().groups(0)); }));
+  // The merge may end between two evaluations of a predicate.
+  bool has_merged = false;
+  cluster.on_map_change = [&](const pb::ClusterMap&) {
+    has_merged |= find_merge(cluster.get_map().groups(0)) != nullptr;
+  };
+  EXPECT_TRUE(cluster.wait_until([&] { return has_merged; }));
+  cluster.on_map_change = nullptr;
   expect_wait_for_partner();
 }
 

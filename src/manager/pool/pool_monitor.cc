@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "placement/leave.h"
 #include "protocol/metadata_keys.h"
 
 namespace flowdisk {
@@ -178,7 +179,7 @@ RebuildProgress PoolMonitor::measure_rebuild(std::optional<ServerId> server) con
     const bool is_drained = is_draining && find_member(group, *server) != nullptr;
     bool is_selected = is_drained;
     for (const pb::Member& member : group.members()) {
-      if (is_backfilling(member)) {
+      if (is_backfilling(member) && !is_copy_deferred(group, member)) {
         ++copied_counts[member.server()];
         if (!server || is_drained || member.server() == *server) {
           ++selected_counts[member.server()];

@@ -40,7 +40,7 @@ void Committer::review() {
   const Time now = context_.loop.now();
   const Time read_time = std::max(proposal_time_, context_.maps.get_confirmation_time());
   if (now - read_time < (exchange_.is_active() ? kPartitionReadInterval : kIdleReadInterval) &&
-      (!tree_.is_root() || now - refresh_time_ < kPositionRefreshInterval) &&
+      (!tree_.is_root() || !is_refresh_due()) &&
       (reports.local_reports.empty() ||
        plan_membership(context_.maps.get_map(), monitor_.get_neighborhood(), reports).is_empty())) {
     return;
@@ -61,7 +61,13 @@ void Committer::review() {
                         });
 }
 
+bool Committer::is_refresh_due() const {
+  return context_.loop.now() - refresh_time_ >= kPositionRefreshInterval ||
+         leave_clock_.has_expired_leave(context_.maps.get_map(), context_.loop.now());
+}
+
 PoolReports Committer::collect_reports() {
+  leave_clock_.observe_map(context_.maps.get_map(), context_.loop.now());
   PoolReports reports;
   if (tree_.is_root()) {
     reports.local_reports = relay_.list_reports();
@@ -111,10 +117,11 @@ std::optional<pb::ClusterMap> Committer::compute_next_map() {
     return std::nullopt;
   }
   reports.spaces = monitor_.list_spaces();
-  const MembershipChange change = plan_membership(map, monitor_.get_neighborhood(), reports);
-  if (change.is_empty() && now - refresh_time_ < kPositionRefreshInterval) {
+  MembershipChange change = plan_membership(map, monitor_.get_neighborhood(), reports);
+  if (change.is_empty() && !is_refresh_due()) {
     return std::nullopt;
   }
+  change.leave_times = leave_clock_.list_leave_times(map, now);
   refresh_time_ = now;
   if (!change.promotions.empty()) {
     promotion_time_.reset();

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "server/membership/leave_clock.h"
 #include "server/membership/membership_planner.h"
 #include "server/membership/report_exchange.h"
 #include "server/membership/report_relay.h"
@@ -27,6 +28,8 @@ class Committer {
  private:
   void review();
   PoolReports collect_reports();
+  /// Returns true if the map's positions and leave times must be updated, even without a change.
+  bool is_refresh_due() const;
   /// Release 0.2.1 commits its own changes, but leaves its eviction to its peers.
   void add_reports_of_previous_release(std::vector<pb::MembershipReport>& reports) const;
   std::optional<pb::ClusterMap> compute_next_map();
@@ -36,6 +39,7 @@ class Committer {
   const ServerTree& tree_;
   const ReportRelay& relay_;
   ReportExchange exchange_;
+  LeaveClock leave_clock_;
   bool is_proposing_ = false;
   /// Of the first proposal since etcd last confirmed the map.
   Time request_time_ = Time::min();

@@ -59,9 +59,10 @@ void JoinPolicy::update_state() {
     stable_since_ = state_change_time_ = context_.loop.now();
     const pb::ServerEntry& entry = context_.maps.get_own_entry();
     spdlog::info("this server is {} in map epoch {}",
-                 is_up ? "up"
-                 : entry.is_up()
-                     ? "starting"
+                 is_up           ? "up"
+                 : entry.is_up() ? "starting"
+                 : is_on_leave(entry)
+                     ? "on leave"
                      : fmt::format("down ({}), with a rejoin delay of {:.0f} s,",
                                    entry.down_reason(), to_seconds(compute_rejoin_delay(entry))),
                  context_.maps.get_map().epoch());
@@ -157,7 +158,7 @@ std::optional<pb::JoinOffer::Readiness> JoinPolicy::choose_readiness(
       now - stable_since_ >= kHostTimeout || std::ranges::all_of(neighbors, [&](ServerId peer) {
         return monitor_.get_own_report().host_count() >= monitor_.get_peer(peer).reply.host_count();
       });
-  if (has_waited() && has_hosts) {
+  if ((is_on_leave(entry) || has_waited()) && has_hosts) {
     return pb::JoinOffer::DUE;
   }
   return has_healthy_device() ? std::optional(pb::JoinOffer::STANDBY) : std::nullopt;

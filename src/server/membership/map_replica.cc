@@ -8,6 +8,7 @@
 #include "placement/neighborhood.h"
 #include "protocol/metadata_keys.h"
 #include "server/requests/extent_merge.h"
+#include "server/sync/journal_cursor.h"
 #include "store/format.h"
 
 namespace flowdisk {
@@ -147,12 +148,12 @@ void MapReplica::drop_copies_from_before_losses() {
       spdlog::warn(
           "dropping a copy of group {} from before the data loss that was accepted in epoch {}",
           index, group.accepted_loss_epoch());
-      store_.drop_group(index);
+      drop_group_and_cursor(store_, index);
     } else if (has_missed_removal && !relies_on_copy(group, own_id_, delayed_label_end_epoch_) &&
                store_.has_extents(index)) {
       spdlog::warn("dropping an unused copy of group {} from before the removal of a server",
                    index);
-      store_.drop_group(index);
+      drop_group_and_cursor(store_, index);
     }
   }
 }

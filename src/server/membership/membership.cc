@@ -29,6 +29,11 @@ void Membership::handle_map() {
   request_review();
 }
 
+void Membership::prepare_stop(Task on_ready) {
+  planned_stop_.start(std::move(on_ready));
+  request_review();
+}
+
 Result<> Membership::handle_message(ServerId sender, pb::PeerMessage& message) {
   if (message.has_report()) {
     monitor_.get_contact(sender).is_child = true;
@@ -77,10 +82,13 @@ pb::MembershipReport Membership::create_report() {
   if (context_.maps.is_up()) {
     up_time_ = context_.loop.now();
     add_own_state(report);
-    return report;
+  } else {
+    healthy_time_ = context_.loop.now();
   }
-  healthy_time_ = context_.loop.now();
-  if ((context_.maps.get_own_entry().is_up() || confirm_map()) && !links_.is_isolated()) {
+  if (planned_stop_.is_started()) {
+    planned_stop_.add_leave_request(report);
+  } else if (!context_.maps.is_up() && (context_.maps.get_own_entry().is_up() || confirm_map()) &&
+             !links_.is_isolated()) {
     join_policy_.add_offer(report);
   }
   return report;

@@ -5,6 +5,7 @@
 #include "server/health/link_observer.h"
 #include "server/membership/committer.h"
 #include "server/membership/join_policy.h"
+#include "server/membership/planned_stop.h"
 #include "server/membership/status_relay.h"
 
 namespace flowdisk {
@@ -23,6 +24,8 @@ class Membership {
   /// Schedules the next report.
   void request_review() { review_timer_.start_soon(); }
   void handle_map();
+  /// See `PlannedStop::start`. This process does not join again.
+  void prepare_stop(Task on_ready);
   /// After this server's own commit.
   void broadcast_map() { tree_.send_map(/*is_own_commit=*/true); }
   /// Handles a map, a report or statuses from another server.
@@ -45,6 +48,7 @@ class Membership {
   LinkProber prober_;
   LinkObserver links_;
   JoinPolicy join_policy_;
+  PlannedStop planned_stop_{context_};
   ServerTree tree_{context_, monitor_, prober_};
   ReportRelay relay_{context_, tree_, [this] { committer_.request_review(); }};
   StatusRelay statuses_{context_, monitor_, tree_};

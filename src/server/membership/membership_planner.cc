@@ -79,6 +79,28 @@ void evict_faulty_devices(const PoolEvidence& evidence, std::vector<Eviction>& e
   }
 }
 
+/// A neighbor that the leaving server does not reach may have failed, so its copies do not count.
+std::vector<Leave> plan_leaves(const PoolEvidence& evidence) {
+  std::vector<Leave> leaves;
+  for (ServerId server = 0; server < evidence.get_server_count(); ++server) {
+    const pb::MembershipReport& report = evidence.get_report(server);
+    if (report.leave_timeout_ms() == 0 || !evidence.is_up(server)) {
+      continue;
+    }
+    std::vector<ServerId> unavailable_servers;
+    std::ranges::transform(leaves, std::back_inserter(unavailable_servers), &Leave::server);
+    for (const PoolEvidence::Link& link : evidence.get_links()) {
+      if (link.reporter == server) {
+        unavailable_servers.push_back(link.get_neighbor());
+      }
+    }
+    if (check_leave(evidence.get_map(), server, unavailable_servers)) {
+      leaves.push_back({server, report.leave_timeout_ms()});
+    }
+  }
+  return leaves;
+}
+
 /// Evicts one slow server, or starts or ends its departure.
 std::optional<MembershipChange> plan_slow_server(const PoolEvidence& evidence,
                                                  std::span<const ServerSpace> spaces) {
@@ -168,6 +190,9 @@ MembershipChange plan_servers(const PoolEvidence& evidence, const PoolReports& r
   std::vector<Eviction> evictions = list_outvoted_servers(evidence);
   evict_faulty_devices(evidence, evictions);
   MembershipChange change = admit_candidates(evidence, std::move(evictions));
+  if (change.is_empty()) {
+    change.leaves = plan_leaves(evidence);
+  }
   if (!change.is_empty()) {
     return change;
   }

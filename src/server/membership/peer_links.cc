@@ -102,8 +102,8 @@ bool PeerLinks::is_handshaking(ServerId server) const {
 
 void PeerLinks::send_sync_request(ServerId server, pb::SyncRequest request, SyncCallback on_reply) {
   Link* link = open_link(server);
-  // Writes wait for the fences.
-  if (link != nullptr && !request.has_fences() &&
+  // Writes wait for the fences, and the periodic request for cursors needs no further connection.
+  if (link != nullptr && !request.has_fences() && !request.has_cursors() &&
       !(is_awaited_by_host(request) && link->call_count < kMaxPriorityCallCount)) {
     link = &choose_sync_link(server, *link);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/sync/dispute_ledger.h"
+#include "server/sync/journal_cursor.h"
 
 namespace flowdisk {
 namespace {
@@ -65,7 +66,7 @@ void GroupCollector::start_checks() {
 void GroupCollector::finish_check(GroupId group, bool is_redundant) {
   checks_.erase(group);
   if (is_redundant && is_unneeded(group)) {
-    context_.store.drop_group(group);
+    drop_group_and_cursor(context_.store, group);
   } else {
     check_times_[group] = context_.loop.now() + kCheckRetryDelay;
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "placement/leave.h"
 #include "placement/merge.h"
 #include "placement/voluntary_eviction.h"
 
@@ -19,9 +20,28 @@ bool is_copy_urgent(const pb::ClusterMap& map, const pb::Group& group) {
              });
 }
 
+std::optional<ServerId> choose_complete_source(const pb::ClusterMap& map, GroupId index,
+                                               bool prefers_home_server) {
+  const pb::Group& group = map.groups(static_cast<int>(index));
+  const auto get_rank = [&](ServerId server) {
+    return std::pair(prefers_home_server && !is_home_server(group, server),
+                     is_departing(map.servers(server)));
+  };
+  std::optional<ServerId> best;
+  for (int step = 0; step < group.members_size(); ++step) {
+    const pb::Member& source = group.members((index + step) % group.members_size());
+    if (source.state() == pb::Member::COMPLETE && map.servers(source.server()).is_up() &&
+        (!best || get_rank(source.server()) < get_rank(*best))) {
+      best = source.server();
+    }
+  }
+  return best;
+}
+
 }  // namespace
 
-MemberPlan choose_member_plan(const pb::ClusterMap& map, GroupId index, const pb::Member& member) {
+MemberPlan choose_member_plan(const pb::ClusterMap& map, GroupId index, const pb::Member& member,
+                              bool has_cursor) {
   const pb::Group& group = map.groups(static_cast<int>(index));
   const auto create_plan = [&](SyncTask task, const std::vector<ServerId>& servers, SyncMode mode) {
     MemberPlan plan{task, group.epoch()};
@@ -36,14 +56,12 @@ MemberPlan choose_member_plan(const pb::ClusterMap& map, GroupId index, const pb
          plan.sources.size() == servers.size());
     return plan;
   };
-  for (const bool allows_departing : {false, true}) {
-    for (int step = 0; step < group.members_size(); ++step) {
-      const pb::Member& source = group.members((index + step) % group.members_size());
-      if (source.state() == pb::Member::COMPLETE && map.servers(source.server()).is_up() &&
-          (allows_departing || !is_departing(map.servers(source.server())))) {
-        return create_plan(SyncTask::kCopyData, {source.server()}, SyncMode::kAuthoritative);
-      }
-    }
+  if (const std::optional<ServerId> source = choose_complete_source(map, index, has_cursor)) {
+    const bool is_deferred = is_copy_deferred(group, member);
+    MemberPlan plan = create_plan(is_deferred ? SyncTask::kCopyFences : SyncTask::kCopyData,
+                                  {*source}, SyncMode::kAuthoritative);
+    plan.is_copy_deferred = is_deferred;
+    return plan;
   }
   if (has_live_data(map, group)) {
     return create_plan(

@@ -1,5 +1,7 @@
 #include "server/sync/sync_planner.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -55,14 +57,16 @@ std::vector<GroupId> SyncPlanner::list_finished_groups() const {
 uint64_t SyncPlanner::estimate_remaining_bytes() const {
   uint64_t byte_count = 0;
   for (const auto& [group, entry] : entries_) {
-    byte_count += entry.progress.is_done ? 0 : entry.remaining_bytes;
+    byte_count += entry.progress.is_done || entry.plan.is_copy_deferred ? 0 : entry.remaining_bytes;
   }
   return byte_count;
 }
 
 uint64_t SyncPlanner::estimate_missing_bytes(GroupId group) const {
   const auto entry = entries_.find(group);
-  const uint64_t source_bytes = entry == entries_.end() ? 0 : entry->second.source_bytes;
+  const uint64_t source_bytes = entry == entries_.end() || entry->second.plan.is_copy_deferred
+                                    ? 0
+                                    : entry->second.source_bytes;
   return source_bytes - std::min(source_bytes, context_.store.get_group_bytes(group));
 }
 
@@ -97,6 +101,10 @@ void SyncPlanner::handle_map() {
       update_entry(group, *member);
     } else if (entries_.erase(group) > 0) {
       context_.access.get_history().drop_join(group);
+      if (entries_.empty()) {
+        spdlog::info("no group is left to synchronize; this process has copied {} bytes",
+                     copied_bytes_);
+      }
     }
     if (count_live_copies(map, map.groups(static_cast<int>(group))) >= 2) {
       merge_deadlines_.erase(group);
@@ -105,6 +113,7 @@ void SyncPlanner::handle_map() {
       proposal_timer_.start_no_later_than(context_.loop.now() + kUrgentProposalDelay);
     }
   }
+  cursor_keeper_.handle_map();
   work_timer_.start_soon();
 }
 
@@ -113,7 +122,8 @@ void SyncPlanner::update_entry(GroupId group, const pb::Member& member) {
   if (entry.join_epoch != member.join_epoch()) {
     entry = {.join_epoch = member.join_epoch()};
   }
-  MemberPlan plan = choose_member_plan(context_.maps.get_map(), group, member);
+  MemberPlan plan = choose_member_plan(context_.maps.get_map(), group, member,
+                                       read_cursor(context_.store, group) != JournalCursor{});
   if (plan == entry.plan) {
     return;
   }
@@ -331,9 +341,9 @@ void SyncPlanner::start_sync(Entry& entry) {
     progress.retry_time = is_complete ? Time{} : context_.loop.now() + kSyncRetryDelay;
     work_timer_.start_soon();
   };
-  entry.progress.sync = std::make_unique<GroupSync>(
-      context_, monitor_.get_links(), plan, entry.sources.at(plan.source.server).fences,
-      ExtentKey{}, kLastExtentKey, std::move(callbacks));
+  entry.progress.sync =
+      std::make_unique<CatchUp>(context_, monitor_.get_links(), plan,
+                                entry.sources.at(plan.source.server).fences, std::move(callbacks));
 }
 
 void SyncPlanner::start_last_step(GroupId group, Entry& entry) {

@@ -10,6 +10,8 @@
 
 #include "server/health/peer_monitor.h"
 #include "server/repair/rollback_repair.h"
+#include "server/sync/catch_up.h"
+#include "server/sync/cursor_keeper.h"
 #include "server/sync/dispute_check.h"
 #include "server/sync/dispute_finder.h"
 #include "server/sync/range_replacer.h"
@@ -28,7 +30,8 @@ class SyncPlanner {
   std::vector<GroupId> list_finished_groups() const;
   uint64_t get_copied_bytes() const { return copied_bytes_; }
   uint64_t estimate_remaining_bytes() const;
-  /// Returns by how much the source's copy of `group` was larger than the local one is.
+  /// Returns by how much the source's copy of `group` was larger than the local one is, or 0 while
+  /// a leave defers the copy.
   uint64_t estimate_missing_bytes(GroupId group) const;
   /// Permits the copies that wait because they would exceed the data limit. Call it when none of
   /// the present groups can move away.
@@ -44,7 +47,7 @@ class SyncPlanner {
   struct Progress {
     std::unique_ptr<DisputeFinder> finder;
     std::unique_ptr<DisputeCheck> dispute_check;
-    std::unique_ptr<GroupSync> sync;
+    std::unique_ptr<CatchUp> sync;
     std::unique_ptr<RangeReplacer> resolver;
     /// Runs beside the other steps.
     std::unique_ptr<RangeReplacer> cleaner;
@@ -98,6 +101,7 @@ class SyncPlanner {
   PeerMonitor& monitor_;
   Task on_finished_;
   RollbackRepair rollback_repair_{context_, monitor_.get_links()};
+  CursorKeeper cursor_keeper_{context_, monitor_.get_links()};
   std::map<GroupId, Entry> entries_;
   /// The end of each group's wait. It stays until the group has two complete copies, so that a
   /// server that rejoins and fails again delays the merge only once.

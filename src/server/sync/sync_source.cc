@@ -7,12 +7,14 @@
 #include "server/layers/extent_page.h"
 #include "server/requests/extent_merge.h"
 #include "server/requests/merged_scan.h"
+#include "server/sync/change_journal.h"
 
 namespace flowdisk {
 namespace {
 
 /// Twice the requester's page, so that a page that this store has split more finely still fits.
 constexpr size_t kMaxScanExtents = 1024;
+constexpr size_t kMaxChangedRangeCount = 1024;
 
 struct FetchOutcome {
   pb::SyncReply reply;
@@ -60,6 +62,46 @@ pb::SyncReply list_fences(const ServerContext& context, const pb::FenceRequest& 
   if (!reply.groups().empty()) {
     context.access.get_history().encode_fences(reply);
   }
+  return reply;
+}
+
+pb::SyncReply issue_cursors(const ServerContext& context, const pb::CursorRequest& request) {
+  pb::SyncReply reply;
+  for (const pb::GroupCursor& stored : request.stored_cursors()) {
+    if (!can_serve(context, stored.group())) {
+      continue;
+    }
+    if (const std::optional<JournalCursor> cursor =
+            context.journal.issue_cursor(stored.group().group(), decode_cursor(stored.cursor()))) {
+      pb::GroupCursor& entry = *reply.add_cursors();
+      *entry.mutable_group() = stored.group();
+      encode_cursor(*cursor, entry.mutable_cursor());
+    }
+  }
+  return reply;
+}
+
+pb::SyncReply list_changes(const ServerContext& context, const pb::ChangeRequest& request) {
+  if (!can_serve(context, request.group())) {
+    return create_unavailable_reply();
+  }
+  pb::SyncReply reply;
+  const std::optional<std::vector<StoredRange>> ranges =
+      context.journal.list_changes(request.group().group(), decode_cursor(request.cursor()),
+                                   decode_key(request.start()), kMaxChangedRangeCount);
+  if (!ranges) {
+    reply.set_status(pb::SyncReply::UNKNOWN_CURSOR);
+    return reply;
+  }
+  for (const auto& [group, disk, range] : *ranges) {
+    pb::ChangedRange& change = *reply.add_changed_ranges();
+    change.set_disk(disk);
+    change.set_offset(range.offset);
+    change.set_length(range.length);
+  }
+  encode_key(
+      ranges->empty() ? kLastExtentKey : ExtentKey{ranges->back().disk, ranges->back().range.end()},
+      reply.mutable_end());
   return reply;
 }
 
@@ -291,6 +333,12 @@ Result<> answer_sync_request(const ServerContext& context,
   if (request.has_fences()) {
     send_durable_reply(context, {connection, kMaxFragmentBytes}, request.id(),
                        list_fences(context, request.fences()));
+    return {};
+  }
+  if (request.has_cursors() || request.has_changes()) {
+    send_reply({connection, 0}, request.id(),
+               request.has_cursors() ? issue_cursors(context, request.cursors())
+                                     : list_changes(context, request.changes()));
     return {};
   }
   if (const std::optional<KeyRange> range = find_scanned_range(request.scan())) {

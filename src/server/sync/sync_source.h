@@ -1,4 +1,4 @@
-// Answers another server's requests for fences, extent lists and data.
+// Answers another server's requests for fences, cursors, changed ranges, extent lists and data.
 #pragma once
 
 #include <memory>

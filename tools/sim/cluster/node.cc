@@ -81,6 +81,14 @@ void ServerNode::crash(CrashKind kind) {
   }
 }
 
+void ServerNode::terminate() {
+  if (is_running() && !std::exchange(is_terminating_, true)) {
+    role_process_->schedule_after(0ns, [this] {
+      service->prepare_stop([this] { role_process_->schedule_after(0ns, [this] { crash(); }); });
+    });
+  }
+}
+
 RangePin ServerNode::inspect_range(const KeyRange& range) const {
   return const_cast<BlockStore*>(get_role().get_store())
       ->inspect_range(
@@ -88,6 +96,7 @@ RangePin ServerNode::inspect_range(const KeyRange& range) const {
 }
 
 void ServerNode::start_role(SimProcess& process, Network& network, MetadataStore& metadata) {
+  role_process_ = &process;
   storage_ = (foreign_device != nullptr ? *foreign_device : device).open(process);
   config.get_cpu_time = config.get_busy_time = bind_busy_time(process);
   apply_test_format(config);
@@ -96,6 +105,7 @@ void ServerNode::start_role(SimProcess& process, Network& network, MetadataStore
 }
 
 void ServerNode::destroy_role() {
+  is_terminating_ = false;
   service.reset();
   storage_.reset();
 }

@@ -97,6 +97,10 @@ class ServerNode final : public RoleNode<StorageServer, ServerConfig> {
         device(environment.simulation, device_bytes, device_options) {}
 
   void crash(CrashKind kind = CrashKind::kProcessExit) override;
+  /// Ends the process as SIGTERM does, within 3 s. Does nothing without a process.
+  void terminate();
+  /// Returns true from `terminate` until that process has ended.
+  bool is_terminating() const { return is_terminating_; }
   bool is_serving() const { return is_running() && service->is_serving(); }
   /// Pins all of `range` in the open store at once, for a check that bypasses the server.
   RangePin inspect_range(const KeyRange& range) const;
@@ -109,6 +113,8 @@ class ServerNode final : public RoleNode<StorageServer, ServerConfig> {
   void start_role(SimProcess& process, Network& network, MetadataStore& metadata) override;
   void destroy_role() override;
 
+  SimProcess* role_process_ = nullptr;
+  bool is_terminating_ = false;
   std::unique_ptr<Storage> storage_;
 };
 

@@ -132,13 +132,14 @@ bool FaultInjector::restore_old_image() {
   return is_verifying_image_;
 }
 
+bool FaultInjector::is_pool_balanced() const {
+  return cluster_.is_fully_replicated() &&
+         std::ranges::all_of(cluster_.get_map().servers(), &pb::ServerEntry::is_up) &&
+         summarize_groups(cluster_.get_map()).moving_count == 0;
+}
+
 bool FaultInjector::roll_back_without_partner() {
-  const auto is_at_home = [this] {
-    return cluster_.is_fully_replicated() &&
-           std::ranges::all_of(cluster_.get_map().servers(), &pb::ServerEntry::is_up) &&
-           summarize_groups(cluster_.get_map()).moving_count == 0;
-  };
-  if (corrupted_server_ != nullptr || !cluster_.wait_until(is_at_home)) {
+  if (corrupted_server_ != nullptr || !cluster_.wait_until([this] { return is_pool_balanced(); })) {
     return false;
   }
   std::ranges::for_each(guests_, &Guest::start_workload);
@@ -194,7 +195,7 @@ bool FaultInjector::roll_back_without_partner() {
 
   spdlog::info("{} starts", partner.get_name());
   partner.start();
-  if (cluster_.wait_until([&] { return partner.is_serving() && is_at_home(); }, 200s)) {
+  if (cluster_.wait_until([&] { return partner.is_serving() && is_pool_balanced(); }, 200s)) {
     for (size_t index = 0; index < guests_.size(); ++index) {
       if (get_session(guests_[index]) == sessions[index]) {
         excuses_.end_rollback(guests_[index].get_disk(), rollback_period_.second);

@@ -69,6 +69,9 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       return !(is_single_ && kind.is_outage) && random_.generate_bool(0.5);
     });
   }
+  if (has_leaves()) {
+    kinds_.push_back({kPlannedStop, &FaultInjector::reboot_servers, 20});
+  }
   burst_timer_.start_after(random_.generate_duration({0s, max_interval_}));
 }
 

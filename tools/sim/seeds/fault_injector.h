@@ -32,6 +32,9 @@ class FaultInjector {
   /// Follows `heal_faults`. The pool loses its power, one server starts from a recent image, and a
   /// partner starts once it has been evicted. Returns false if the pool cannot bear that.
   bool roll_back_without_partner();
+  /// Follows `heal_faults`. A server goes on leave, and returns with an old image or an empty
+  /// device while a partner is down. Returns false if it has not done so.
+  bool roll_back_during_leave();
   const FaultExcuses& get_excuses() const { return excuses_; }
   /// Returns what the faults' own checks have found.
   const std::vector<std::string>& get_violations() const { return violations_; }
@@ -101,6 +104,10 @@ class FaultInjector {
   bool crash_coordinator_or_manager();
   bool reconnect_client();
   bool fail_state_file();
+
+  bool has_leaves() const { return cluster_.get_options().server.leave_timeout > 0s; }
+  bool reboot_servers();
+  bool is_pool_balanced() const;
 
   bool stall_synchronizations();
   /// Returns a server that a group with fewer than two complete members needs, or null.

@@ -9,6 +9,7 @@
 #include "check/space.h"
 #include "check/stalls.h"
 #include "frontend/request.h"
+#include "placement/leave.h"
 #include "placement/merge.h"
 #include "placement/neighborhood.h"
 #include "placement/voluntary_eviction.h"
@@ -58,6 +59,11 @@ ClusterOptions choose_cluster(Random& random, uint64_t seed) {
     options.layout.group_count = choose_count(16, 48);
     options.metadata.call_cost = 100us * choose_count(1, 10);
     options.metadata.kibibyte_cost = 50us;
+  }
+  // Without a timeout, the `FaultInjector` has no planned stops.
+  options.server.leave_timeout = 0s;
+  if (seed % kLeaveSeedPeriod >= kLeaveSeedOffset) {
+    options.server.leave_timeout = random.generate_bool(0.3) ? 1s * choose_count(1, 8) : 15min;
   }
   if (seed % 5 == 0) {
     options.servers_per_machine = (options.server_count + 1) / 2;
@@ -130,6 +136,13 @@ class SeedRun {
     if (filler_ == nullptr && result_.violations.empty() && random_.generate_bool(0.2) &&
         injector_->roll_back_without_partner()) {
       ++result_.counters[Counter::kRollbackRuns];
+      if (check_progress()) {
+        check_final_contents();
+      }
+      check_safety();
+    }
+    if (filler_ == nullptr && result_.violations.empty() && injector_->roll_back_during_leave()) {
+      ++result_.counters[Counter::kLeaveRollbackRuns];
       if (check_progress()) {
         check_final_contents();
       }
@@ -210,6 +223,11 @@ class SeedRun {
     for (int index = 0; index < previous.servers_size(); ++index) {
       if (previous.servers(index).is_up() && is_out_voluntarily(map.servers(index))) {
         ++result_.counters[Counter::kVoluntaryEvictions];
+      }
+      if (is_on_leave(previous.servers(index)) != is_on_leave(map.servers(index)) &&
+          !map.servers(index).is_up()) {
+        ++result_.counters[is_on_leave(map.servers(index)) ? Counter::kLeaves
+                                                           : Counter::kExpiredLeaves];
       }
     }
     for (int index = 0; index < map.groups_size(); ++index) {

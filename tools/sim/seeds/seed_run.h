@@ -21,6 +21,10 @@ inline constexpr uint64_t kFirstLargePoolSeed = 2'000'000'000;
 /// live migrations.
 inline constexpr uint64_t kFirstIndexSeed = 1'000'000'000;
 
+/// In each period of seeds, those from this offset on have planned restarts.
+inline constexpr uint64_t kLeaveSeedPeriod = 500'000'000;
+inline constexpr uint64_t kLeaveSeedOffset = 400'000'000;
+
 struct SeedResult {
   /// Empty if the run passed.
   std::vector<std::string> violations;

@@ -1,0 +1,132 @@
+#include "placement/leave.h"
+
+#include <gmock/gmock.h>
+
+#include "placement/map_transitions.h"
+#include "placement/pool_version.h"
+#include "unit/placement/single_transitions.h"
+
+namespace flowdisk {
+namespace {
+
+using testing::HasSubstr;
+
+class Leaves : public testing::Test {
+ protected:
+  static constexpr uint32_t kTimeoutMs = 1000;
+
+  /// Server `index` is on the machine `machines[index]`.
+  void create_pool(std::string_view machines, uint32_t group_count = 96) {
+    std::vector<ServerDescription> servers;
+    for (const char machine : machines) {
+      const size_t index = servers.size();
+      servers.push_back(
+          {fmt::format("server-{}", index), {fmt::format("{}:{}", machine, 7400 + index)}});
+    }
+    map = create_cluster_map(1, {.group_count = group_count}, servers).value();
+    for (ServerId server = 0; server < servers.size(); ++server) {
+      map = join_server(map, {server, 1, 1}).value();
+    }
+  }
+
+  void start_leave_of(ServerId server) {
+    ASSERT_EQ(get_refusal(server), "");
+    map = change_membership(map, {.leaves = {{server, kTimeoutMs}}});
+  }
+
+  std::string get_refusal(ServerId server) const {
+    const Result<> checked = check_leave(map, server, {});
+    return checked ? "" : checked.error().message;
+  }
+
+  /// Counts the members that copy older data.
+  int count_copying_members() const {
+    int member_count = 0;
+    for (const pb::Group& group : map.groups()) {
+      for (const pb::Member& member : group.members()) {
+        member_count += !is_full_copy(member) && !is_copy_deferred(group, member) ? 1 : 0;
+      }
+    }
+    return member_count;
+  }
+
+  pb::ClusterMap map;
+};
+
+TEST_F(Leaves, TheServersOfAMachineLeaveInTurnWithoutARebuild) {
+  // With two machines, the first substitutes are on the machine that leaves.
+  for (const std::string_view machines : {"aaabbb", "aaabbbccc"}) {
+    create_pool(machines);
+    for (const ServerId server : {0, 1, 2}) {
+      start_leave_of(server);
+      EXPECT_EQ(count_copying_members(), 0) << machines;
+      EXPECT_EQ(summarize_groups(map).unavailable_count, 0) << machines;
+    }
+  }
+}
+
+TEST_F(Leaves, SubstitutesAvoidTheMachineOfTheAbsentServer) {
+  create_pool("aabbcc");
+  const uint32_t group_count = count_memberships(map, 1);
+  start_leave_of(0);
+  EXPECT_EQ(count_memberships(map, 1), group_count);
+}
+
+TEST_F(Leaves, EachGroupKeepsACompleteCopyAndASecondServer) {
+  create_pool("ab");
+  EXPECT_THAT(get_refusal(0), HasSubstr("no second server"));
+  create_pool("abcd");
+  EXPECT_FALSE(check_leave(map, 0, std::array{ServerId{1}}));
+  start_leave_of(0);
+  EXPECT_THAT(get_refusal(1), HasSubstr("no complete copy"));
+}
+
+TEST_F(Leaves, AtMostTwoMachinesOrATenthAreOut) {
+  for (const auto& [machine_count, limit] : {std::pair(12, 2), std::pair(30, 3)}) {
+    create_pool(std::string_view("abcdefghijklmnopqrstuvwxyz0123").substr(0, machine_count), 1);
+    int leave_count = 0;
+    ServerId server = machine_count - 1;
+    for (; get_refusal(server).empty(); --server, ++leave_count) {
+      start_leave_of(server);
+    }
+    EXPECT_EQ(leave_count, limit);
+    EXPECT_THAT(get_refusal(server), HasSubstr("out by choice"));
+  }
+}
+
+TEST_F(Leaves, RequireAFinalizedUpgrade) {
+  create_pool("abc");
+  map.set_pool_version(kThirdPoolVersion);
+  EXPECT_THAT(get_refusal(0), HasSubstr("upgrade finalize"));
+}
+
+TEST_F(Leaves, EndWithTheTimeoutADrainOrAReturn) {
+  create_pool("abcd");
+  const int group_count = static_cast<int>(count_memberships(map, 0));
+  start_leave_of(0);
+  const pb::ClusterMap leave_map = change_membership(map, {.leave_times = {{0, kTimeoutMs - 1}}});
+  map = leave_map;
+  EXPECT_EQ(count_copying_members(), 0);
+  for (const pb::ClusterMap& next :
+       {change_membership(leave_map, {.leave_times = {{0, kTimeoutMs}}}),
+        drain_server(leave_map, "server-0").value(), join_server(leave_map, {0, 1, 2}).value()}) {
+    map = next;
+    EXPECT_GE(count_copying_members(), group_count);
+    EXPECT_TRUE(std::ranges::none_of(map.groups(), &pb::Group::has_absent_server));
+  }
+}
+
+TEST_F(Leaves, AFailureEndsTheLeaveOfItsGroupsOnly) {
+  create_pool("abcdef");
+  start_leave_of(0);
+  const pb::ClusterMap previous = map;
+  map = evict_servers(map, std::array{Eviction{1}});
+  for (int index = 0; index < map.groups_size(); ++index) {
+    const pb::Group& group = previous.groups(index);
+    EXPECT_EQ(map.groups(index).has_absent_server(),
+              is_home_server(group, 0) && find_member(group, 1) == nullptr);
+  }
+}
+
+}  // namespace
+}  // namespace flowdisk

@@ -11,6 +11,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The blocked writes of a migration's source lose no data](blocked-writes-of-a-revoked-source.md)
 - [Rate control that cannot collapse](bounded-rate-control.md)
 - [Work for many disks at once](bulk-work.md)
+- [A catch-up that follows the missed writes](catch-up-journal.md)
 - [Edits of the cluster file](cluster-file-edits.md)
 - [A host's cost does not depend on the number of servers (GROW-1)](connection-cost.md)
 - [What the fixes of 0.2.1 cost together](cost-of-the-fixes.md)
@@ -51,6 +52,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [NBD reconnects](nbd-reconnect.md)
 - [Placement follows capacity](placement-by-capacity.md)
 - [A capacity that an operator can plan on](planned-capacity.md)
+- [A server steps aside without a rebuild](planned-restarts.md)
 - [Pool identity, and what a restore may conclude](pool-identity.md)
 - [Priority at every hop](priority-connections.md)
 - [Every error that ends a process](process-exits.md)

@@ -6,6 +6,7 @@
 #include <sys/un.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <fstream>
 
 #include "base/polling.h"
@@ -23,8 +24,13 @@ struct flock describe_exclusive_lock() { return {.l_type = F_WRLCK, .l_whence = 
 
 /// Runs between vfork and exec, so it makes async-signal-safe calls only.
 [[noreturn]] void execute_detached(const char* program, const char* role, const char* config_path,
-                                   const char* log_path, const char* lock_path) {
-  setsid();
+                                   const char* log_path, const char* lock_path,
+                                   bool shares_session) {
+  if (shares_session) {
+    setpgid(0, 0);
+  } else {
+    setsid();
+  }
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   dup2(open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0600), STDOUT_FILENO);
   dup2(STDOUT_FILENO, STDERR_FILENO);
@@ -79,6 +85,10 @@ void LocalNode::spawn() const {
   const Path program = std::filesystem::read_symlink("/proc/self/exe");
   const std::string role(get_role_name(get_role()));
   const Path config_path = config_.directory / "node.toml";
+  // Linux gives each session an equal share of the CPUs (autogroup in sched(7)). That isolates the
+  // nodes from the caller's other programs, and is the default. It also starves a load generator,
+  // which should therefore set this: see journal/local-fleet.md.
+  const bool shares_session = std::getenv("FLOWDISK_SHARE_SESSION") != nullptr;
   // Returns once the child has taken the lock and called exec, or has failed. `fork` would copy the
   // page tables for the configurations of all nodes, and `posix_spawn` cannot take a lock.
   // NOLINTBEGIN(bugprone-unsafe-functions, clang-analyzer-*fork)
@@ -88,7 +98,7 @@ void LocalNode::spawn() const {
   }
   if (pid == 0) {
     execute_detached(program.c_str(), role.c_str(), config_path.c_str(), log_path_.c_str(),
-                     lock_path_.c_str());
+                     lock_path_.c_str(), shares_session);
   }
   // NOLINTEND(bugprone-unsafe-functions, clang-analyzer-*fork)
 }

@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from local_cluster import BUILD_DIRECTORY, REPOSITORY, connect_nbd, get_socket_path
+from local_cluster import BUILD_DIRECTORY, REPOSITORY, connect_nbd, get_socket_path, run_flowdisk
 
 LOAD_PROGRAM = BUILD_DIRECTORY / "flowdisk-load"
 
@@ -91,7 +91,9 @@ def write_scenario(directory, steps=()):
 
 def run_and_judge(output_directory, *arguments):
     """Returns the status of each promise, and the figures."""
-    process = subprocess.run([LOAD_PROGRAM, *arguments, "--output", output_directory])
+    # In a session of their own, the nodes do not share their CPU time with the other tests.
+    command = [LOAD_PROGRAM, *arguments, "--output", output_directory]
+    process = subprocess.run(command, start_new_session=True)
     assert process.returncode in (0, 1)
     result = json.loads((output_directory / "result.json").read_text())
     return {promise["name"]: promise["status"] for promise in result["promises"]}, result["figures"]
@@ -145,3 +147,19 @@ def test_interrupted_run_removes_its_cluster(tmp_path):
             process.send_signal(signal.SIGINT)
             assert process.wait() == 2
         assert os.listdir(directory) == []
+
+
+def test_nodes_share_the_session_of_the_load_generator(tmp_path):
+    command = [LOAD_PROGRAM, "run", write_scenario(tmp_path), "--set", "duration=600", "--live"]
+    with tempfile.TemporaryDirectory() as directory:
+        environment = {**os.environ, "TMPDIR": directory}
+        with subprocess.Popen(
+            command, env=environment, stdout=subprocess.PIPE, start_new_session=True
+        ) as process:
+            try:
+                process.stdout.readline()
+                (cluster_directory,) = Path(directory).iterdir()
+                nodes = run_flowdisk("cluster", "ps", "--json", dir=cluster_directory).stdout
+                assert {os.getsid(node["pid"]) for node in json.loads(nodes)} == {process.pid}
+            finally:
+                process.send_signal(signal.SIGINT)

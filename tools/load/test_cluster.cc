@@ -20,7 +20,10 @@ Path create_temporary_directory() {
 TestCluster::TestCluster(Path output_directory)
     : output_directory_(std::move(output_directory)),
       directory_(create_temporary_directory()),
-      administrator_(directory_ / "client.toml") {}
+      administrator_(directory_ / "client.toml") {
+  // With a session for each node, all generator threads together would get the CPU share of one.
+  setenv("FLOWDISK_SHARE_SESSION", "1", /*replace=*/1);
+}
 
 TestCluster::~TestCluster() {
   using std::filesystem::copy_options;

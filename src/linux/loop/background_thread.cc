@@ -1,13 +1,29 @@
 #include "linux/loop/background_thread.h"
 
 #include <pthread.h>
+#include <unistd.h>
+
+#include <cmath>
 
 namespace flowdisk {
+namespace {
+
+/// Each step of the nice value divides a thread's weight by this (sched(7)).
+constexpr double kNiceWeightRatio = 1.25;
+
+}  // namespace
 
 BackgroundThread::BackgroundThread(LinuxLoop& loop, const char* name, uint32_t thread_count)
     : loop_(loop) {
+  const auto nice_increment =
+      static_cast<int>(std::lround(std::log(thread_count) / std::log(kNiceWeightRatio)));
+  const auto run_thread = [this, nice_increment] {
+    // On Linux this changes the calling thread only. After a failure, the thread keeps its weight.
+    std::ignore = nice(nice_increment);
+    run_tasks();
+  };
   while (threads_.size() < thread_count) {
-    pthread_setname_np(threads_.emplace_back([this] { run_tasks(); }).native_handle(), name);
+    pthread_setname_np(threads_.emplace_back(run_thread).native_handle(), name);
   }
 }
 

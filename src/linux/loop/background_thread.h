@@ -16,7 +16,8 @@ namespace flowdisk {
 /// destructor waits for the running functions and discards the others.
 class BackgroundThread {
  public:
-  /// `name` has at most 15 characters.
+  /// `name` has at most 15 characters. The threads together have the scheduling weight of one, so
+  /// a burst of work takes at most half of a CPU that it shares with the loop.
   BackgroundThread(LinuxLoop& loop, const char* name, uint32_t thread_count = 1);
   ~BackgroundThread();
 

@@ -1,6 +1,8 @@
 // What a host's connections cost while it is idle, and when many hosts connect at once (GROW-1).
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "protocol/client.pb.h"
 #include "simulation/storm_cluster.h"
 
@@ -141,10 +143,24 @@ TEST_P(RestoredNetwork, SpreadsTheHandshakesOfAllHostsOverSeconds) {
   }
   cluster.run_for(13s);
   cluster.get_network().heal_all();
-  std::vector<uint64_t> counts(10);
-  std::ranges::generate(counts,
-                        [&] { return count_handshakes(cluster, [&] { cluster.run_for(500ms); }); });
-  const uint64_t total_count = std::ranges::fold_left(counts, uint64_t{0}, std::plus());
+  // The simulated network also delivers abandoned connection requests, but those send no greeting.
+  std::vector<uint64_t> counts;
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = [&counts](const Identity& peer, const Frame& frame) {
+      pb::ClientMessage message;
+      counts.back() += peer.role == Role::kHost && frame.type == MessageType::kClient &&
+                       frame.parse(message) && message.ping().supports_echo();
+      return kDeliverFrame;
+    };
+  }
+  while (counts.size() < 10) {
+    counts.push_back(0);
+    cluster.run_for(500ms);
+  }
+  for (ServerNode* server : cluster.get_servers()) {
+    server->frame_filter = nullptr;
+  }
+  const uint64_t total_count = std::reduce(counts.begin(), counts.end());
   EXPECT_GE(total_count, kHostCount * 8);
   // Attempts are at least 1.5 s apart, so 500 ms have a third of them, and the pending ones.
   EXPECT_THAT(counts, testing::Each(testing::Lt(total_count / 2)));

@@ -286,8 +286,10 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [VM-51: the stops of a VM's disks added up](VM-51-stops-add-up.md)
 - [VM-52: a leader that hung blocked `flowdisk-watch`](VM-52-blocked-watcher.md)
 - [VM-53: after a pause, one waiting request stopped a vhost-user disk](VM-53-returned-requests.md)
+- [VM-54, VM-57: reconnections that the agent cannot attribute](VM-54-ambiguous-reconnections.md)
 - [VM-54: a restart of the agent returned a lost write access](VM-54-write-access.md)
 - [VM-55, VM-56: vhost-user's size limits kept guests from booting](VM-55-driver-limits.md)
+- [VM-58: a repeated read returned a write that had no reply](VM-58-overtaken-read.md)
 
 ### LIMIT: limits
 

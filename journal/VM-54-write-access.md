@@ -51,5 +51,5 @@ gets exactly that rank before its first request, whatever its process. This can 
 - A restart of the agent no longer repairs a VM whose write access a tool has taken. That repair was the bug.
 - A process that closes its connection while no agent runs, and then opens a new one on purpose, counts as reconnecting once.
 - An NBD reconnection of a process outside the agent's PID namespace cannot be recognized, and counts as new. Its name matches every process of its user, so an entry could lock out the next VM, and would never expire.
-  This stays a known issue with an expected failure. The inode of `SO_PEERPIDFD` might identify such a process on recent kernels; that was not tried.
+  [A later change](VM-54-ambiguous-reconnections.md) closed this, and replaced the rule for several connections of one process.
 - If the socket directory is unwritable and the agent crashes within 0.5 s of a change, that change is lost.

@@ -9,10 +9,10 @@ Found by comparing public bug reports of other back ends with this one (model-la
 - **Why consecutive:** Parallel parts would need a connection's whole memory budget of 64 MiB. One part already spans all servers.
 - **The other limits:** A discard's size comes with its feature, and a chain cannot be longer than the queue, so no driver can miss them.
 - **Order:** Overlapping writes and reads wait for the last part of a write. A write does not wait for the later parts of a read, because that read may stall on sectors that only the write makes readable.
-- **Cost:** The limiter charges each part at its own completion, while the guest sees one completion. Counted from the guest's completions, a window can thus exceed the limit by the earlier parts of such a request.
-  Charging all at the end would break the limiter's bound on its lead, which assumes 32 MiB. Linux sends 1,280 KiB unless `max_sectors_kb` is raised.
-- **LIMIT-19, open:** That cost breaks P4. In `VhostUser.LimitHoldsAfterAReadOfSeveralParts`, small reads follow one of 64 MiB at a limit of 2,000, and a window has 2,805 units/s. After one of 32 MiB the limit holds.
-  No fix was tried. One must charge the whole request at its last reply, and extend the lead bound and the wait after a restart to that cost.
+- **LIMIT-19:** At first the limiter charged each part at its own completion, while the guest sees one. In `VhostUser.LimitHoldsAfterAReadOfSeveralParts`, small reads follow one of 64 MiB at a limit of 2,000, and a window had 2,805 units/s.
+  Now each part passes the dispatch stage, and the last one passes the reply stage with the whole cost, counted from the first part's arrival. The stored bound on the lead follows that cost.
+- **Still open:** A successor without that record assumes a request of 32 MiB. Assuming the real maximum, 4 GiB, would make every disk with a limit below 100,000 wait a whole window after each forced attachment, and lengthen
+  the stalls of FAIL-16 and MOVE-23. Linux sends 1,280 KiB unless `max_sectors_kb` is raised, so I left it. `LimitHoldsAcrossARestartAfterAReadOfSeveralParts` has the expected failure.
 
 ## VM-56: FreeBSD refused `size_max` of 256 KiB
 

@@ -14,13 +14,6 @@ The restore no longer fails. [Its entry](ADMIN-55-restore-before-etcd-listens.md
 - **Cause:** The servers know that the migration has ended, but not whether the standby host was detached too.
 - **Fix (not tried):** store the remaining host with the revocation.
 
-## VM-58: a repeated read returns a write that has no reply
-- **Found by:** reading 460fe1b, which fixed [this](VM-30-resend-equals-new-write.md) for NBD connections that the socket holder keeps. In `OvertakenRead.*`, that case passes.
-  vhost-user and NBD without a holder are the expected failures: the read completes first, and only the write can have made its sectors readable.
-- **Effect:** It breaks the rule of [VM-26](VM-26-reordered-resends.md). Both requests are in flight together, so these histories are linearizable. No lost write was shown.
-- **Cause:** vhost-user does not override `Client::store_stall`, so the next agent repeats the requests in arrival order. An NBD client that reconnects chooses the order itself.
-- **Fix (not tried):** for vhost-user, record the stall in the in-flight region.
-
 ## Leads
 None of these is traced.
 - With an agent of 88abd4d in an upgraded pool, a rack's MTU fault or partition evicted the healthy rack (seen once each).

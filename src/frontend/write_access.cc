@@ -1,6 +1,8 @@
 #include "frontend/write_access.h"
 
 #include <algorithm>
+#include <ranges>
+#include <tuple>
 
 #include "base/error.h"
 #include "runtime/process_name.h"
@@ -8,8 +10,17 @@
 namespace flowdisk::frontend {
 namespace {
 
-bool is_identified(const RankedConnection& connection) {
-  return !connection.process.empty() && !is_process_pattern(connection.process);
+/// Bounds the entries of processes whose exit cannot be seen.
+constexpr size_t kMaxInterruptedCount = 256;
+
+bool is_same_client(const RankedConnection& left, const RankedConnection& right) {
+  return left.protocol == right.protocol && left.process == right.process;
+}
+
+/// Orders by how much `connection` restricts a reconnection.
+auto get_restriction(const RankedConnection* connection) {
+  return std::tuple(connection->write_history != WriteHistory::kNone, ~connection->rank.age,
+                    ~connection->rank.serial_number);
 }
 
 }  // namespace
@@ -36,34 +47,82 @@ uint64_t WriteAccessTable::take_serial_number() {
 
 WriteAccessTable::Admission WriteAccessTable::add_connection(const ConnectionOrigin& origin) {
   const uint64_t serial_number = take_serial_number();
-  Admission admission{.rank = origin.transferred_rank.value_or(ConnectionRank{}),
-                      .is_continuation = origin.transferred_rank.has_value()};
-  if (admission.rank.serial_number != 0 && !open_connections_.contains(admission.rank)) {
-    interrupted_connections_.erase(admission.rank);
-  } else if (const std::optional<uint64_t> age = take_interrupted_age(origin)) {
-    admission = {.rank = {*age, serial_number}, .is_continuation = true};
+  RankedConnection connection{origin.transferred_rank.value_or(ConnectionRank{}), origin.protocol,
+                              origin.process};
+  bool is_continuation = origin.transferred_rank.has_value();
+  bool may_resend = false;
+  if (connection.rank.serial_number != 0 && !open_connections_.contains(connection.rank)) {
+    const auto node = interrupted_connections_.extract(connection.rank);
+    connection.write_history = node ? node.mapped().write_history : WriteHistory::kNone;
+    if (origin.has_written) {
+      record_write(connection);
+    }
+    if (!node) {
+      // A reconnection has taken its entry, and has left its own.
+      remove_interrupted_reader(connection);
+    }
+  } else if (const auto candidates = list_candidates(connection); !candidates.empty()) {
+    const RankedConnection& oldest = *std::ranges::max(candidates, {}, &get_restriction);
+    may_resend = oldest.write_history != WriteHistory::kNone;
+    // The new serial number must not lift a former writer above a writer of the same age.
+    const uint64_t writer_age = oldest.rank < writer_.rank ? 0 : oldest.rank.age;
+    connection.rank = {may_resend ? writer_age : find_process_age(oldest), serial_number};
+    // The oldest stays until the last reconnection, so that all of them inherit its age.
+    RankedConnection& newest = *std::ranges::max(candidates, {}, [](const auto* candidate) {
+      return std::pair(candidate->write_history != WriteHistory::kNone, candidate->rank);
+    });
+    connection.write_history = std::min(std::exchange(newest.write_history, WriteHistory::kNone),
+                                        WriteHistory::kInherited);
+    is_continuation |= interrupted_connections_.erase(ConnectionRank(newest.rank)) > 0 ||
+                       remove_interrupted_reader(connection);
   } else {
     // A transferred connection has no rank if it comes from release 0.2.1 or a listener's backlog.
-    admission.rank = {origin.transferred_rank ? start_age_ : serial_number, serial_number};
+    connection.rank = {origin.transferred_rank ? start_age_ : serial_number, serial_number};
   }
-  open_connections_[admission.rank] = {admission.rank, origin.protocol, origin.process};
+  open_connections_[connection.rank] = connection;
   save_state();
-  return admission;
+  return {connection.rank, is_continuation, may_resend};
 }
 
-std::optional<uint64_t> WriteAccessTable::take_interrupted_age(const ConnectionOrigin& origin) {
-  const auto entry = std::ranges::find_if(interrupted_connections_, [&](const auto& candidate) {
-    return candidate.second.protocol == origin.protocol &&
-           candidate.second.process == origin.process;
-  });
-  if (entry == interrupted_connections_.end()) {
-    return std::nullopt;
+std::vector<RankedConnection*> WriteAccessTable::list_candidates(
+    const RankedConnection& connection) {
+  std::vector<RankedConnection*> candidates;
+  for (auto& [rank, entry] : interrupted_connections_) {
+    if (is_same_client(entry, connection)) {
+      candidates.push_back(&entry);
+    }
   }
-  const uint64_t age = entry->first.age;
-  interrupted_connections_.erase(entry);
-  // Nothing tells which connection of a process this one continues, or whether it is a new one. So
-  // a process loses the write access only to another process.
-  return origin.process == writer_.process ? std::max(age, writer_.rank.age) : age;
+  for (auto& [rank, entry] : open_connections_) {
+    // It may be a reader, which has taken the history of a writer that is yet to reconnect.
+    if (is_same_client(entry, connection) && entry.write_history == WriteHistory::kInherited) {
+      candidates.push_back(&entry);
+    }
+  }
+  return candidates;
+}
+
+bool WriteAccessTable::remove_interrupted_reader(const RankedConnection& connection) {
+  for (const auto& [rank, entry] : interrupted_connections_ | std::views::reverse) {
+    if (is_same_client(entry, connection) && entry.write_history == WriteHistory::kNone) {
+      interrupted_connections_.erase(ConnectionRank(rank));
+      return true;
+    }
+  }
+  return false;
+}
+
+uint64_t WriteAccessTable::find_process_age(const RankedConnection& connection) const {
+  auto known_connections = open_connections_;
+  known_connections.insert(interrupted_connections_.begin(), interrupted_connections_.end());
+  known_connections.emplace(writer_.rank, writer_);
+  ConnectionRank rank = writer_.process == connection.process
+                            ? std::max(connection.rank, writer_.rank)
+                            : connection.rank;
+  for (auto later = known_connections.upper_bound(rank);
+       later != known_connections.end() && later->second.process == connection.process; ++later) {
+    rank = later->first;
+  }
+  return rank.age;
 }
 
 ConnectionRank WriteAccessTable::lower_rank(ConnectionRank rank, ConnectionRank earlier_rank) {
@@ -83,19 +142,68 @@ ConnectionRank WriteAccessTable::lower_rank(ConnectionRank rank, ConnectionRank 
   return earlier_rank;
 }
 
-void WriteAccessTable::remove_connection(ConnectionRank rank, bool may_reconnect) {
+void WriteAccessTable::remove_connection(ConnectionRank rank, Continuation continuation) {
   auto node = open_connections_.extract(rank);
   FLOWDISK_CHECK(!node.empty());
-  if (may_reconnect && is_identified(node.mapped())) {
-    interrupted_connections_.insert(std::move(node));
+  RankedConnection& connection = node.mapped();
+  if (continuation == Continuation::kReconnection && !connection.process.empty()) {
+    interrupted_connections_.emplace(rank, connection);
+  } else if (continuation == Continuation::kRepetition && is_unique_process(connection.process)) {
+    // A process that closes a connection by itself may replace its other connections.
+    connection.write_history = WriteHistory::kNone;
+    interrupted_connections_.emplace(rank, connection);
+  } else if (connection.write_history == WriteHistory::kInherited) {
+    pass_on_history(connection);
   }
   save_state();
 }
 
+void WriteAccessTable::pass_on_history(const RankedConnection& closed) {
+  // A client that matches a pattern may have been a new one, so the writer is still expected.
+  const bool is_unique = is_unique_process(closed.process);
+  if (RankedConnection* sibling = is_unique ? find_sibling(closed, WriteHistory::kNone) : nullptr) {
+    sibling->write_history = WriteHistory::kInherited;
+  } else if (!is_unique || remove_interrupted_reader(closed)) {
+    interrupted_connections_.emplace(closed.rank, closed);
+  }
+}
+
+RankedConnection* WriteAccessTable::find_sibling(const RankedConnection& connection,
+                                                 WriteHistory write_history) {
+  for (auto* connections : {&open_connections_, &interrupted_connections_}) {
+    for (auto& [rank, entry] : *connections) {
+      if (rank.age == connection.rank.age && is_same_client(entry, connection) &&
+          entry.write_history == write_history &&
+          (rank < writer_.rank) == (connection.rank < writer_.rank)) {
+        return &entry;
+      }
+    }
+  }
+  return nullptr;
+}
+
+bool WriteAccessTable::record_write(RankedConnection& connection) {
+  if (connection.protocol != Protocol::kNbd || connection.write_history == WriteHistory::kOwn) {
+    return false;
+  }
+  if (std::exchange(connection.write_history, WriteHistory::kOwn) == WriteHistory::kNone) {
+    // This one continues the writer whose entry another reconnection has taken.
+    if (RankedConnection* sibling = find_sibling(connection, WriteHistory::kInherited)) {
+      sibling->write_history = WriteHistory::kNone;
+    }
+  }
+  return true;
+}
+
 bool WriteAccessTable::acquire_write_access(ConnectionRank rank) {
-  if (rank > writer_.rank) {
-    writer_ = open_connections_.at(rank);
+  RankedConnection& connection = open_connections_.at(rank);
+  const bool is_first_write = record_write(connection);
+  const bool is_new_writer = rank > writer_.rank;
+  if (is_new_writer) {
+    writer_ = connection;
     writer_description_ = store_.describe_process(writer_.process);
+  }
+  if (is_first_write || is_new_writer) {
     save_state();
   }
   return rank == writer_.rank;
@@ -118,6 +226,12 @@ void WriteAccessTable::save_state() {
   std::erase_if(interrupted_connections_, [this](const auto& entry) {
     return !store_.is_process_running(entry.second.process);
   });
+  while (interrupted_connections_.size() > kMaxInterruptedCount) {
+    interrupted_connections_.erase(
+        std::ranges::min_element(interrupted_connections_, {}, [](const auto& entry) {
+          return std::pair(entry.second.write_history, entry.first.serial_number);
+        }));
+  }
   WriteAccessState state{.revision = take_serial_number(),
                          .writer = writer_,
                          .writer_description = writer_description_,
@@ -125,7 +239,7 @@ void WriteAccessTable::save_state() {
                          .are_repetitions_refused = are_repetitions_refused_};
   for (const auto* connections : {&open_connections_, &interrupted_connections_}) {
     for (const auto& [rank, connection] : *connections) {
-      if (is_identified(connection)) {
+      if (!connection.process.empty()) {
         state.connections.push_back(connection);
       }
     }

@@ -4,7 +4,8 @@
 // A connection's rank never rises, and its reconnection inherits its age. The writer's
 // rank only rises, and is stored before that writer's first write. No restart of the agent can
 // therefore return the write access to a connection that has lost it
-// (journal/VM-54-write-access.md).
+// (journal/VM-54-write-access.md). If a connection may continue several others, it inherits the
+// lowest age (journal/VM-54-ambiguous-reconnections.md).
 #pragma once
 
 #include <map>
@@ -31,16 +32,38 @@ enum class Protocol : uint8_t { kNbd, kVhostUser };
 
 struct ConnectionOrigin {
   Protocol protocol = Protocol::kNbd;
-  /// The peer. If it is empty or a pattern, a reconnection counts as a new connection.
+  /// The peer. If it is empty, a reconnection counts as a new connection. The processes that match
+  /// one pattern count as one.
   std::string process;
   /// Set for a connection that an earlier agent process has accepted.
   std::optional<ConnectionRank> transferred_rank;
+  /// Of such a connection over NBD: it has sent a write.
+  bool has_written = false;
+};
+
+/// Whether an NBD client can have writes to resend. The values are stored.
+enum class WriteHistory : uint8_t {
+  kNone = 0,
+  /// The connection has sent no write, but may continue one that has.
+  kInherited = 1,
+  /// It has sent a write, which may have been refused.
+  kOwn = 2,
+};
+
+/// What may follow the close of a connection.
+enum class Continuation : uint8_t {
+  kNone,
+  /// The peer has closed it, and may repeat a write that had no reply.
+  kRepetition,
+  /// The peer has not closed it, or was still reconnecting.
+  kReconnection,
 };
 
 struct RankedConnection {
   ConnectionRank rank;
   Protocol protocol = Protocol::kNbd;
   std::string process;
+  WriteHistory write_history = WriteHistory::kNone;
 };
 
 /// What the next agent process needs.
@@ -75,6 +98,8 @@ class WriteAccessTable {
     ConnectionRank rank;
     /// True for a transferred connection and for a reconnection.
     bool is_continuation = false;
+    /// True if it may continue an NBD connection that has written, and resend its requests.
+    bool may_resend = false;
   };
 
   /// The references outlive the table.
@@ -84,8 +109,8 @@ class WriteAccessTable {
   /// The connection of `rank` has proved to continue that of `earlier_rank`. Returns its new rank,
   /// which is never higher, because the peer can forge `earlier_rank`.
   ConnectionRank lower_rank(ConnectionRank rank, ConnectionRank earlier_rank);
-  /// With `may_reconnect`, the next connection of the same process and protocol inherits the age.
-  void remove_connection(ConnectionRank rank, bool may_reconnect);
+  /// With a `continuation`, the next connection of the same process and protocol inherits the age.
+  void remove_connection(ConnectionRank rank, Continuation continuation);
   /// Returns false if the connection has lost its write access. Otherwise it is the writer now.
   bool acquire_write_access(ConnectionRank rank);
   const RankedConnection& get_writer() const { return writer_; }
@@ -100,8 +125,20 @@ class WriteAccessTable {
 
  private:
   uint64_t take_serial_number();
-  /// Removes an interrupted connection that `origin` may continue, and returns the age to inherit.
-  std::optional<uint64_t> take_interrupted_age(const ConnectionOrigin& origin);
+  /// Returns the connections that `connection`, a new one, may continue.
+  std::vector<RankedConnection*> list_candidates(const RankedConnection& connection);
+  /// Returns the age with which `connection` outranks the later connections of its process, as far
+  /// as it passes none of another process.
+  uint64_t find_process_age(const RankedConnection& connection) const;
+  /// Removes the newest one without a write history that `connection` may continue, if any.
+  bool remove_interrupted_reader(const RankedConnection& connection);
+  /// `closed` has `WriteHistory::kInherited`, but another connection may continue that writer.
+  void pass_on_history(const RankedConnection& closed);
+  /// Returns a connection with `write_history`, and the age, process, protocol and write access of
+  /// `connection`.
+  RankedConnection* find_sibling(const RankedConnection& connection, WriteHistory write_history);
+  /// Returns true if `connection` has changed.
+  bool record_write(RankedConnection& connection);
   void save_state();
 
   EventLoop& loop_;

@@ -9,7 +9,9 @@ frontend::RankedConnection decode_connection(const StoredConnection& stored) {
   return {.rank = {stored.age(), stored.serial_number()},
           .protocol =
               stored.is_vhost_user() ? frontend::Protocol::kVhostUser : frontend::Protocol::kNbd,
-          .process = stored.process()};
+          .process = stored.process(),
+          .write_history = static_cast<frontend::WriteHistory>(std::min<uint32_t>(
+              stored.write_history(), std::to_underlying(frontend::WriteHistory::kOwn)))};
 }
 
 StoredConnection encode_connection(const frontend::RankedConnection& connection) {
@@ -18,6 +20,7 @@ StoredConnection encode_connection(const frontend::RankedConnection& connection)
   stored.set_serial_number(connection.rank.serial_number);
   stored.set_is_vhost_user(connection.protocol == frontend::Protocol::kVhostUser);
   stored.set_process(connection.process);
+  stored.set_write_history(std::to_underlying(connection.write_history));
   return stored;
 }
 

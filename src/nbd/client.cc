@@ -73,7 +73,8 @@ Client::Client(std::unique_ptr<Connection> connection, std::unique_ptr<InflightL
           {.protocol = frontend::Protocol::kNbd,
            .process = connection->get_peer().name,
            .transferred_rank =
-               inherited.phase != Phase::kNew ? std::optional(inherited.rank) : std::nullopt}),
+               inherited.phase != Phase::kNew ? std::optional(inherited.rank) : std::nullopt,
+           .has_written = inherited.has_written}),
       context_(context),
       connection_(std::move(connection)),
       log_(std::move(log)),
@@ -470,6 +471,9 @@ void Client::submit_request(bool is_repetition) {
                             .data = std::exchange(incoming_data_, {}),
                             .is_repetition = is_repetition};
   write_count_ += is_write(request) ? 1 : 0;
+  if (log_ && is_write(request)) {
+    log_->record_write();
+  }
   if (header.command == Command::kFlush) {
     deliver_success(request, {});
     return;

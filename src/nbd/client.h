@@ -14,6 +14,7 @@
 #include "nbd/request.h"
 #include "runtime/event_loop.h"
 #include "runtime/network.h"
+#include "runtime/process_name.h"
 
 namespace flowdisk::nbd {
 
@@ -122,7 +123,7 @@ class Client final : public frontend::Client, private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   /// Null after the close, and if no process inherits the connection.
   std::unique_ptr<InflightLog> log_;
-  const std::string process_ = connection_->get_peer().name;
+  const std::string process_ = remove_process_instance(connection_->get_peer().name);
   /// Null after the handshake.
   std::unique_ptr<Handshake> handshake_;
   NegotiatedFeatures features_;

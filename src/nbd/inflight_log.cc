@@ -60,10 +60,12 @@ struct InflightLog::Layout {
   std::array<uint16_t, kOutputBlockCount> output_blocks;
   /// The input from `Checkpoint::input_end` to the latest receive.
   std::array<std::byte, kMaxOptionBytes> partial_input;
+  /// 1 after `record_write`.
+  uint64_t has_written;
 };
 
 uint64_t InflightLog::get_memory_bytes() {
-  static_assert(sizeof(Checkpoint) == 48 && sizeof(Slot) == 56 && sizeof(Layout) == 125'336,
+  static_assert(sizeof(Checkpoint) == 48 && sizeof(Slot) == 56 && sizeof(Layout) == 125'344,
                 "the layout has changed, so change kFormat");
   return kLayoutBytes + kPayloadRegionBytes + kOutputRegionBytes;
 }
@@ -99,7 +101,8 @@ Result<std::unique_ptr<InflightLog>> InflightLog::open_log(EventLoop& loop,
                       layout.format, kFormat);
   }
   store_in_order(layout.format, kFormat);
-  inherited = {log->checkpoint_.phase, log->checkpoint_.handshake, layout.rank};
+  inherited = {log->checkpoint_.phase, log->checkpoint_.handshake, layout.rank,
+               layout.has_written != 0};
   if (inherited.phase != Phase::kNew) {
     FLOWDISK_RETURN_IF_ERROR(log->restore_requests(inherited));
     FLOWDISK_RETURN_IF_ERROR(log->restore_input(inherited));
@@ -198,6 +201,8 @@ void InflightLog::restore_unseen_replies() {
 }
 
 void InflightLog::store_rank(frontend::ConnectionRank rank) { layout_.rank = rank; }
+
+void InflightLog::record_write() { store_in_order(layout_.has_written, 1); }
 
 void InflightLog::store_partial_input(ByteSpan bytes) {
   copy_prefix(bytes, layout_.partial_input);

@@ -40,6 +40,7 @@ struct InheritedState {
   Phase phase = Phase::kNew;
   HandshakeProgress handshake;
   frontend::ConnectionRank rank;
+  bool has_written = false;
   /// In arrival order, except that stalled reads follow the other complete requests.
   std::vector<LoggedRequest> requests;
   /// Taken from the socket, and not recorded as processed.
@@ -57,6 +58,8 @@ class InflightLog {
 
   /// Precedes the first `record_handshake`.
   void store_rank(frontend::ConnectionRank rank);
+  /// Sets `InheritedState::has_written`.
+  void record_write();
   /// Stores the start of a message, which follows the recorded input.
   void store_partial_input(ByteSpan bytes);
   /// The bytes count from the next `record_*` call.

@@ -40,10 +40,12 @@ Result<InflightRegion> InflightRegion::open_region(std::shared_ptr<SharedMemory>
     return make_error(ErrorCode::kInvalidArgument, "offset {} is not a multiple of 8", offset);
   }
   InflightRegion region(std::move(memory), description);
-  if (const uint64_t format = load_word(*region.words_); format != 0 && format != kFormatWord) {
+  const uint64_t format = load_word(*region.words_);
+  if (format != 0 && format != kFormatWord) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the inflight region has format {:#x}; expected {:#x}", format, kFormatWord);
   }
+  region.was_used_ = format != 0;
   store_word(*region.words_, kFormatWord);
   region.scan_queues();
   return region;

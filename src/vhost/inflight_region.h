@@ -32,6 +32,8 @@ class InflightRegion {
   bool covers_queue(uint32_t queue_index, uint32_t queue_size) const {
     return queue_index < queue_count_ && queue_size <= queue_size_;
   }
+  /// Returns true if a back end had opened the region before.
+  bool was_used() const { return was_used_; }
   /// Treats all recorded requests as interrupted, as at the opening.
   void scan_queues();
   /// Returns the queues that had requests at the latest scan.
@@ -43,6 +45,7 @@ class InflightRegion {
   frontend::ConnectionRank load_rank() const;
   void store_rank(frontend::ConnectionRank rank);
 
+  /// A further call for the same request moves it to the end of the order.
   void record_start(uint32_t queue_index, uint16_t head);
   /// Precedes the store of `new_used_index` that completes the request, and `end_completion`
   /// follows it.
@@ -64,6 +67,7 @@ class InflightRegion {
   uint64_t* words_;
   uint32_t queue_count_;
   uint32_t queue_size_;
+  bool was_used_ = false;
   uint64_t last_sequence_ = 0;
   std::vector<uint32_t> interrupted_queues_;
 };

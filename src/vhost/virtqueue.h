@@ -83,6 +83,8 @@ class Virtqueue {
   std::vector<uint16_t> list_unread_heads() const;
   /// The guest has reset the device, and will not read what it left at the stop.
   void forget_unread_completions() { unread_count_at_stop_ = 0; }
+  /// Returns true if the used index of the started queue is not 0.
+  bool has_completed_requests() const { return used_index_ != 0; }
   /// Returns true if the queue has been stopped on this connection.
   bool was_stopped() const { return stop_position_.has_value(); }
   /// Returns true if the started queue does not continue where it stopped.

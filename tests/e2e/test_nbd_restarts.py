@@ -135,12 +135,13 @@ class OrderedWorkload:
     """One connection pipelines overlapping reads and writes, and another one reads.
 
     Each write fills its sectors with the next version. The writes of a connection run in arrival
-    order, so no sector's version decreases. The writer's read follows the replies to its earlier
-    writes, and to a later one that has overtaken it while no server could answer (docs/vms.md).
-    Either way it must return exactly the acknowledged versions.
+    order, so no sector's version decreases. The writer's read must return exactly the acknowledged
+    versions. They are those of its earlier writes, unless no server could answer it and it has
+    waited for `OVERTAKE_SECONDS` (docs/vms.md).
     """
 
     SECTOR_COUNT = 2048
+    OVERTAKE_SECONDS = 0.4
 
     def __init__(self, writer, reader):
         self.writer, self.reader = writer, reader
@@ -175,18 +176,20 @@ class OrderedWorkload:
             (command,) = random.choices([READ, WRITE, FLUSH], [3, 6, 1])
             if command == WRITE:
                 self.issued[sectors] = [cookie] * (length // SECTOR_BYTES)
-            self.requests[cookie] = command, sectors, self.issued[sectors]
+            self.requests[cookie] = command, sectors, self.issued[sectors], time.monotonic()
             data = self.encode_versions(self.issued[sectors]) if command == WRITE else b""
             extent = (0, 0) if command == FLUSH else (offset, length)
             self.writer.send_request(command, cookie, *extent, data)
 
     def receive_replies(self):
         while self.writer.socket.recv(1, socket.MSG_PEEK):
-            command, sectors, versions = self.requests.pop(self.writer.receive_cookie())
+            command, sectors, versions, start = self.requests.pop(self.writer.receive_cookie())
             if command == READ:
                 data = self.writer.receive_bytes(len(versions) * SECTOR_BYTES)
                 assert self.decode_versions(data) == self.acknowledged[sectors]
                 assert all(map(operator.le, versions, self.acknowledged[sectors]))
+                is_in_order = versions == self.acknowledged[sectors]
+                assert is_in_order or time.monotonic() - start >= self.OVERTAKE_SECONDS
             elif command == WRITE:
                 assert max(self.acknowledged[sectors]) < versions[0]
                 self.acknowledged[sectors] = versions

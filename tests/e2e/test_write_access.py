@@ -2,6 +2,8 @@
 
 import contextlib
 import itertools
+import platform
+import re
 import socket
 import subprocess
 
@@ -9,6 +11,7 @@ import psutil
 import pytest
 from local_cluster import FLOWDISK, RELEASED_PROGRAM, wait_until
 from reconnecting_client import start_client_process
+from test_disconnected_guest import can_read, run_confined_agent
 
 PROTOCOLS = ("nbd", "vhost-user")
 # The older connection's protocol, the newer one's, and when the newer one connects and writes.
@@ -108,6 +111,50 @@ def test_reconnections_of_one_process_keep_their_order_over_vhost_user(pool):
             pool.control("start", "host-0")
             results = {name: call(name, "execute_request", "write", b"2") for name in order}
             assert results == {"older": "error", "newer": "ok"}
+
+
+def test_ambiguous_nbd_reconnections_of_one_process_are_refused(pool):
+    pool.run("disk", "create", "ambiguous", size="8M")
+    export = pool.run_json("disk", "attach", "ambiguous", host="host-0")
+    with start_client_process() as call:
+        for name in ("older", "newer"):
+            call(name, "connect", "nbd", export)
+            assert call(name, "execute_request", "write", b"1") == "ok"
+        end_agent(pool, "crash-with-holder", [], None)
+        pool.control("start", "host-0")
+        for name in ("older", "newer"):
+            assert call(name, "execute_request", "write", b"2") == "error"
+        call("newest", "connect", "nbd", export)
+        assert call("newest", "execute_request", "read") == b"1"
+        assert call("newest", "execute_request", "write", b"3") == "ok"
+
+
+def test_nbd_client_of_another_pid_namespace_does_not_regain_it(pool):
+    pool.run("disk", "create", "confined", size="8M")
+    export = pool.run_json("disk", "attach", "confined", host="host-0")
+    has_pidfs = tuple(map(int, re.findall(r"\d+", platform.release())[:2])) >= (6, 9)
+
+    @contextlib.contextmanager
+    def run_agent():
+        with run_confined_agent(pool, "--pid", "--mount-proc"):
+            wait_until(lambda: can_read(export["nbd_uri"]), "the agent exports the disk")
+            yield
+        wait_until(lambda: is_refusing_connections(export["vhost_user_socket"]), "the agent ends")
+
+    pool.control("stop", "host-0")
+    try:
+        with start_client_process() as older, start_client_process() as newer:
+            with run_agent():
+                for call in (older, newer):
+                    call("vm", "connect", "nbd", export)
+                    assert call("vm", "execute_request", "write", b"1") == "ok"
+            with run_agent():
+                assert older("vm", "execute_request", "write", b"2") == "error"
+                # Without pidfs the agent cannot tell the two processes apart.
+                expected = "ok" if has_pidfs else "error"
+                assert newer("vm", "execute_request", "write", b"3") == expected
+    finally:
+        pool.control("start", "host-0")
 
 
 def test_guest_keeps_its_connection_and_write_access_across_upgrades_and_a_rollback(start_cluster):

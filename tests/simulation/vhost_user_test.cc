@@ -100,7 +100,28 @@ TEST(VhostUser, LimitHoldsAfterAReadOfSeveralParts) {
     return rate;
   };
   EXPECT_LE(measure_rate_after_read(kMaxRequestBytes), kLimit);
-  expect_unless_open_bug("LIMIT-19", measure_rate_after_read(2 * kMaxRequestBytes),
+  EXPECT_LE(measure_rate_after_read(2 * kMaxRequestBytes), kLimit);
+}
+
+TEST(VhostUser, LimitHoldsAcrossARestartAfterAReadOfSeveralParts) {
+  constexpr uint64_t kLimit = 2000;
+  constexpr uint64_t kReadBytes = 2 * kMaxRequestBytes;
+  const auto measure_rate_after_restart = [&](bool is_state_lost) {
+    SimCluster cluster;
+    SimDisk& disk = add_vhost_disk(cluster, {.size_bytes = kReadBytes, .limit = kLimit});
+    EXPECT_TRUE(disk.get_client().execute_request(check::RequestType::kRead, {0, kReadBytes}, 20s));
+    const double start_seconds = cluster.get_seconds() - 0.1;
+    cluster.get_host(0).crash();
+    if (is_state_lost) {
+      cluster.get_host(0).state_file.contents.clear();
+    }
+    cluster.get_host(0).start();
+    disk.start_workload({.queue_depth = 8, .write_share = 0, .sizes = {{64 * kKiB}}});
+    cluster.run_for(5s);
+    return disk.measure_period({start_seconds, start_seconds + 5}).units_per_second;
+  };
+  EXPECT_LE(measure_rate_after_restart(/*is_state_lost=*/false), kLimit);
+  expect_unless_open_bug("LIMIT-19", measure_rate_after_restart(/*is_state_lost=*/true),
                          testing::Le(kLimit));
 }
 

@@ -277,7 +277,7 @@ class OvertakenRead : public WriteReplay {
     ASSERT_TRUE(cluster.write_block());
     roll_back_without_partner();
     ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 5s));
-    DiskClient& client = cluster.disk.get_client();
+    DiskClient& client = named_client ? *named_client : cluster.disk.get_client();
     client.submit_request(kRead, kBlock, [this](auto&&...) { reply_order.push_back(kRead); });
     cluster.run_for(2s);
     host.frame_filter = [](const Identity& /*peer*/, const Frame& frame) {
@@ -294,6 +294,9 @@ class OvertakenRead : public WriteReplay {
   }
 
   std::vector<check::RequestType> reply_order;
+  /// Unlike the cluster's clients, it has a process name, by which an agent knows its reconnection.
+  std::unique_ptr<SimNetworkInterface> named_network;
+  std::optional<DiskClient> named_client;
 };
 
 TEST_F(OvertakenRead, CompletesAfterItsWriteOverNbd) {
@@ -305,14 +308,21 @@ TEST_F(OvertakenRead, CompletesAfterItsWriteOverNbd) {
 }
 
 TEST_F(OvertakenRead, CompletesAfterItsWriteOverNbdWithoutASocketHolder) {
+  host.config.is_process_running = [](const std::string& process) { return process == "vm"; };
+  host.restart();
+  ASSERT_TRUE(cluster.write_block());
+  SimProcess& process = cluster.get_client_environment().process;
+  named_network = cluster.get_network().attach(process, {.name = "vm"});
+  named_client.emplace(ClientEnvironment{process, *named_network}, cluster.disk.get_history(),
+                       cluster.disk.get_client().get_socket_path(), 0);
   ASSERT_NO_FATAL_FAILURE(restart_agent_before_write_reply());
-  expect_unless_open_bug("VM-58", reply_order, ElementsAre(kWrite, kRead));
+  EXPECT_THAT(reply_order, ElementsAre(kWrite, kRead));
 }
 
 TEST_F(OvertakenRead, CompletesAfterItsWriteOverVhostUser) {
   cluster.disk.use_vhost_user();
   ASSERT_NO_FATAL_FAILURE(restart_agent_before_write_reply());
-  expect_unless_open_bug("VM-58", reply_order, ElementsAre(kWrite, kRead));
+  EXPECT_THAT(reply_order, ElementsAre(kWrite, kRead));
 }
 
 TEST_F(WriteReplay, OutlastsTheAgentAndTheAttachment) {

@@ -3,6 +3,8 @@
 #include <absl/strings/str_split.h>
 #include <fmt/format.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <cerrno>
 #include <csignal>
@@ -10,11 +12,16 @@
 #include <fstream>
 #include <vector>
 
+#include "linux/file_descriptor.h"
+
 namespace flowdisk {
 namespace {
 
 /// Among the fields of /proc/PID/stat that follow the command name.
 constexpr size_t kStartTimeIndex = 19;
+/// `SO_PEERPIDFD` of Linux 6.5 and `PID_FS_MAGIC` of 6.9, which Debian 12's headers lack.
+constexpr int kPeerPidfdOption = 77;
+constexpr long kPidFileSystemMagic = 0x5049'4446;
 
 /// Returns 0 unless the field `index` of the name `process` is a number.
 int64_t parse_name_field(const std::string& process, size_t index) {
@@ -45,6 +52,23 @@ std::optional<ucred> find_peer_credentials(int socket) {
              : std::nullopt;
 }
 
+/// Returns a number that no other process of this boot has, in any PID namespace.
+std::optional<uint64_t> find_peer_inode(int socket) {
+  int descriptor = -1;
+  socklen_t size = sizeof(descriptor);
+  if (getsockopt(socket, SOL_SOCKET, kPeerPidfdOption, &descriptor, &size) != 0) {
+    return std::nullopt;
+  }
+  const FileDescriptor pidfd(descriptor);
+  struct statfs file_system{};
+  struct stat status{};
+  // Before pidfs, all pidfds share one inode.
+  const bool is_unique = fstatfs(pidfd.get(), &file_system) == 0 &&
+                         file_system.f_type == kPidFileSystemMagic &&
+                         fstat(pidfd.get(), &status) == 0;
+  return is_unique ? std::optional<uint64_t>(status.st_ino) : std::nullopt;
+}
+
 }  // namespace
 
 std::optional<uid_t> find_peer_user(int socket) {
@@ -60,6 +84,14 @@ std::string identify_peer_process(int socket) {
   return credentials->pid != 0
              ? identify_process(std::to_string(credentials->pid))
              : fmt::format("{}user:{}:{}", kProcessPatternPrefix, credentials->uid, get_boot_id());
+}
+
+std::string identify_peer_instance(int socket) {
+  std::string process = identify_peer_process(socket);
+  const auto inode = is_process_pattern(process) ? find_peer_inode(socket) : std::nullopt;
+  return inode ? fmt::format("{}{}:{}", kProcessInstancePrefix, *inode,
+                             process.substr(kProcessPatternPrefix.size()))
+               : process;
 }
 
 bool is_process_running(const std::string& process) {

@@ -164,7 +164,7 @@ class LinuxIpcConnection final : public IpcConnection {
     is_surplus_ = traffic_class == TrafficClass::kSurplus;
   }
 
-  std::string identify_peer() const override { return identify_peer_process(socket_.get()); }
+  std::string identify_peer() const override { return identify_peer_instance(socket_.get()); }
 
   void set_state(IpcState state) override { registration_.set_state(state_ = state); }
 

@@ -19,7 +19,7 @@ constexpr int kUnixSendBufferBytes = 1 * kMiB;
 
 EstablishedSocket prepare_unix_socket(FileDescriptor socket, const std::string& path) {
   setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(int));
-  const Identity peer{.name = identify_peer_process(socket.get())};
+  const Identity peer{.name = identify_peer_instance(socket.get())};
   return {std::move(socket), nullptr, peer, path};
 }
 

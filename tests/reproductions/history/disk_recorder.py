@@ -704,6 +704,7 @@ class DiskRecorder:
     def remove_client(self, client):
         self.close_transport(client)
         self.clients.remove(client)
+        self.log_event("removed", client=client.id, is_connected=not client.disconnect_time)
         if client.disconnect_time:
             self.log_event("disconnected", client=client.id, start=client.disconnect_time)
 

@@ -148,6 +148,11 @@ def list_cases():
         events=[dict(kind="client", client=3, host="host-0", protocol="nbd", path=1, attachment=2)]
     )
     yield "I/O error", "error_5", [first._replace(error=errno.EIO)], {}
+    for is_connected, expected in (True, "error_1"), (False, None):
+        yield f"EPERM after a close with is_connected={is_connected}", expected, [
+            first,
+            request(2, "write", 4, 5, error=errno.EPERM, client=2),
+        ], dict(events=[dict(kind="removed", client=1, time=3, is_connected=is_connected)])
     yield "ENOSPC for an overwrite", "overwrite_refused", [
         first,
         second._replace(error=errno.ENOSPC),

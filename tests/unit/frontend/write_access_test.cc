@@ -3,15 +3,18 @@
 
 #include <array>
 #include <deque>
+#include <random>
 #include <set>
 
 #include "frontend/request.h"
 #include "sim/runtime/process.h"
 #include "sim/runtime/write_access_store.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::frontend {
 namespace {
+
+constexpr const char* kPattern = "any:user:1000:boot";
+constexpr const char* kInstance = "any:pidfd:7:user:1000:boot";
 
 struct QueueBackend final : Backend {
   void submit(Request request) override { requests.push_back(std::move(request)); }
@@ -46,6 +49,12 @@ class Agent {
   TestClient& connect(const std::string& process, std::optional<ConnectionRank> rank = {},
                       Protocol protocol = Protocol::kVhostUser) {
     return clients_.emplace_back(process_, *registry_, ConnectionOrigin{protocol, process, rank});
+  }
+
+  TestClient& connect_nbd(const std::string& process, std::optional<ConnectionRank> rank = {},
+                          bool has_written = false) {
+    return clients_.emplace_back(process_, *registry_,
+                                 ConnectionOrigin{Protocol::kNbd, process, rank, has_written});
   }
 
   /// Returns the request if the backend has received it.
@@ -321,25 +330,169 @@ TEST(WriteAccess, NewConnectionOutranksATransferredOneAfterALossOfTheState) {
 }
 
 TEST(WriteAccess, NbdReconnectionFromAnotherPidNamespaceDoesNotRegainIt) {
-  const std::string pattern = "any:user:1000:boot";
-  Agent agent;
-  ASSERT_TRUE(agent.write_sector(agent.connect(pattern, std::nullopt, Protocol::kNbd)));
-  ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
-  agent.restart();
-  sim::expect_unless_open_bug(
-      "VM-54", agent.write_sector(agent.connect(pattern, std::nullopt, Protocol::kNbd)),
-      testing::IsFalse());
+  for (const char* process : {kPattern, kInstance}) {
+    Agent agent;
+    ASSERT_TRUE(agent.write_sector(agent.connect_nbd(process)));
+    ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
+    agent.restart();
+    EXPECT_FALSE(agent.write_sector(agent.connect_nbd(process)));
+    EXPECT_TRUE(agent.write_sector(agent.connect_nbd(process)));
+  }
 }
 
-TEST(WriteAccess, OnlyOneOfTheFormerWritersOfAProcessCanWriteAfterTheirReconnections) {
+TEST(WriteAccess, NoFormerWriterOfAProcessCanWriteAfterAmbiguousReconnections) {
+  for (const char* process : {"vm", kPattern}) {
+    Agent agent;
+    ASSERT_TRUE(agent.write_sector(agent.connect_nbd(process)));
+    ASSERT_TRUE(agent.write_sector(agent.connect_nbd(process)));
+    agent.restart();
+    EXPECT_FALSE(agent.write_sector(agent.connect_nbd(process)));
+    EXPECT_FALSE(agent.write_sector(agent.connect_nbd(process)));
+    EXPECT_TRUE(agent.write_sector(agent.connect_nbd(process)));
+  }
+}
+
+TEST(WriteAccess, KilledClientOfAPatternDoesNotLockOutTheNextOne) {
   Agent agent;
-  ASSERT_TRUE(agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)));
-  ASSERT_TRUE(agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)));
-  agent.restart();
-  ASSERT_TRUE(agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)));
-  sim::expect_unless_open_bug("VM-54",
-                              agent.write_sector(agent.connect("vm", std::nullopt, Protocol::kNbd)),
-                              testing::IsFalse());
+  TestClient& killed = agent.connect_nbd(kPattern);
+  ASSERT_TRUE(agent.submit_write(killed));
+  killed.record_close(CloseCause::kHangup);
+  ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
+  EXPECT_TRUE(agent.write_sector(agent.connect_nbd(kPattern)));
+}
+
+TEST(WriteAccess, ConnectionAfterADroppedOneOutranksOnlyThoseOfItsProcess) {
+  for (const bool has_foreign_connection : {false, true}) {
+    Agent agent;
+    TestClient& dropped = agent.connect_nbd("vm");
+    ASSERT_TRUE(agent.submit_write(dropped));
+    TestClient& first = agent.connect_nbd(has_foreign_connection ? "tool" : "vm");
+    agent.connect_nbd("vm");
+    dropped.record_close(CloseCause::kHangup);
+    TestClient& newest = agent.connect_nbd("vm");
+    ASSERT_TRUE(agent.write_sector(first));
+    EXPECT_EQ(agent.write_sector(newest), !has_foreign_connection);
+  }
+}
+
+/// Random histories of NBD writers and readers that have one process name. They keep to the fault
+/// model: no new client of that name takes the place of a pending reconnection.
+class SharedNameRunner {
+ public:
+  SharedNameRunner(std::string process, uint64_t seed)
+      : process_(std::move(process)), random_(seed) {}
+
+  void run_step() {
+    Peer& peer = peers_.at(random_() % peers_.size());
+    const uint64_t choice = random_() % 8;
+    trace += fmt::format("peer {} choice {}; ", &peer - peers_.data(), choice);
+    if (choice == 0) {
+      restart_agent();
+    } else if (choice == 1 && random_() % 4 == 0) {
+      TestClient& tool = agent_.connect("tool");
+      EXPECT_TRUE(agent_.write_sector(tool));
+      tool.record_close(CloseCause::kDisconnect);
+      writer_ = nullptr;
+      is_ambiguous_ |= has_restarted_ || std::ranges::any_of(peers_, &Peer::exists);
+    } else if (!peer.exists) {
+      connect_peer(peer, /*is_writer=*/choice % 2 == 0);
+    } else if (peer.client == nullptr) {
+      // The holder has the connection until it closes it.
+      const bool is_transfer = choice % 2 == 0;
+      peer.is_pending |= peer.is_writer && !is_transfer;
+      peer.client = is_transfer ? &agent_.connect_nbd(process_, peer.held_rank,
+                                                      peer.is_writer && !peer.is_pending)
+                                : &agent_.connect_nbd(process_);
+    } else if (choice == 2 && !peer.is_pending) {
+      peer.client->record_close(CloseCause::kDisconnect);
+      writer_ = writer_ == &peer ? nullptr : writer_;
+      peer = {};
+    } else if (peer.is_writer) {
+      write_sector(peer);
+    }
+  }
+
+  std::string trace;
+  size_t success_count = 0;
+  size_t refusal_count = 0;
+
+ private:
+  struct Peer {
+    bool exists = false;
+    bool is_writer = false;
+    /// It has reconnected, and has sent no write since.
+    bool is_pending = false;
+    TestClient* client = nullptr;
+    ConnectionRank held_rank;
+  };
+
+  void connect_peer(Peer& peer, bool is_writer) {
+    const bool has_pending_reconnection = std::ranges::any_of(peers_, [](const Peer& other) {
+      return other.exists && (other.client == nullptr || other.is_pending);
+    });
+    if (has_pending_reconnection && (is_writer || process_ != kPattern)) {
+      return;
+    }
+    peer = {.exists = true, .is_writer = is_writer, .client = &agent_.connect_nbd(process_)};
+    if (is_writer && agent_.write_sector(*peer.client)) {
+      writer_ = &peer;
+    } else if (is_writer) {
+      EXPECT_TRUE(is_ambiguous_) << "a new connection was refused";
+    }
+  }
+
+  void write_sector(Peer& peer) {
+    const bool is_success = agent_.write_sector(*peer.client);
+    peer.is_pending = false;
+    ++(is_success ? success_count : refusal_count);
+    EXPECT_FALSE(is_success && writer_ != &peer) << "a former writer has written";
+    is_ambiguous_ |= has_restarted_ && writer_ != &peer;
+    EXPECT_FALSE(!is_success && writer_ == &peer && !is_ambiguous_ && !has_former_writer())
+        << "the writer was refused";
+  }
+
+  bool has_former_writer() const {
+    return std::ranges::any_of(
+        peers_, [this](const Peer& peer) { return peer.is_writer && &peer != writer_; });
+  }
+
+  void restart_agent() {
+    has_restarted_ = true;
+    is_ambiguous_ |= has_former_writer();
+    for (Peer& peer : peers_) {
+      if (TestClient* client = std::exchange(peer.client, nullptr)) {
+        peer.held_rank = client->get_rank();
+      }
+    }
+    agent_.restart();
+  }
+
+  const std::string process_;
+  std::mt19937_64 random_;
+  Agent agent_;
+  std::array<Peer, 4> peers_;
+  const Peer* writer_ = nullptr;
+  bool has_restarted_ = false;
+  /// Another process has written beside a client or after a restart, or a former writer has had to
+  /// reconnect. The agent may then refuse the clients of that name.
+  bool is_ambiguous_ = false;
+};
+
+TEST(WriteAccess, NoFormerWriterRegainsItAmongClientsOfOneName) {
+  for (const char* process : {"vm", kPattern}) {
+    size_t success_count = 0;
+    size_t refusal_count = 0;
+    for (uint64_t seed = 0; seed < 10'000; ++seed) {
+      SharedNameRunner runner(process, seed);
+      for (int step = 0; step < 60; ++step) {
+        runner.run_step();
+        ASSERT_FALSE(HasFailure()) << process << ", seed " << seed << ": " << runner.trace;
+      }
+      success_count += runner.success_count;
+      refusal_count += runner.refusal_count;
+    }
+    EXPECT_GT(std::min(success_count, refusal_count), 10'000);
+  }
 }
 
 TEST(WriteAccess, WriteIsNotRepeatedAfterAnotherHostHasWritten) {
@@ -370,9 +523,9 @@ TEST(WriteAccess, WriteIsNotRepeatedAfterAnotherHostHasWritten) {
   }
 }
 
-TEST(WriteAccess, StateOmitsExitedAndUnidentifiedProcesses) {
+TEST(WriteAccess, StateOmitsExitedAndUnnamedProcesses) {
   Agent agent;
-  for (const char* process : {"exited", "", "any:user:1000:boot", "running"}) {
+  for (const char* process : {"exited", "", "running"}) {
     agent.connect(process);
   }
   agent.store.exited_processes = {"exited"};
@@ -380,6 +533,19 @@ TEST(WriteAccess, StateOmitsExitedAndUnidentifiedProcesses) {
   agent.connect("");
   ASSERT_EQ(agent.store.state.connections.size(), 1);
   EXPECT_EQ(agent.store.state.connections.front().process, "running");
+}
+
+TEST(WriteAccess, StateIsBoundedIfNoExitCanBeSeenAndKeepsTheFormerWriter) {
+  Agent agent;
+  ASSERT_TRUE(agent.write_sector(agent.connect_nbd(kPattern)));
+  agent.restart();
+  for (int index = 0; index < 300; ++index) {
+    TestClient& killed = agent.connect_nbd(fmt::format("any:pidfd:{}:user:1000:boot", index));
+    ASSERT_TRUE(agent.submit_write(killed));
+    killed.record_close(CloseCause::kHangup);
+  }
+  EXPECT_EQ(agent.store.state.connections.size(), 256);
+  EXPECT_FALSE(agent.write_sector(agent.connect_nbd(kPattern)));
 }
 
 }  // namespace

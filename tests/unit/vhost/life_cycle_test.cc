@@ -8,6 +8,7 @@ namespace {
 using enum MessageType;
 using testing::Each;
 using testing::ElementsAre;
+using testing::Field;
 using testing::IsEmpty;
 using testing::Pair;
 using testing::SizeIs;
@@ -65,6 +66,39 @@ TEST_F(LifeCycle, RestartRepeatsExactlyTheIncompleteRequestsInTheirOrder) {
   complete_requests();
   EXPECT_THAT(guest.statuses, UnorderedElementsAre(Pair(0, 0), Pair(1, 0), Pair(2, 0), Pair(3, 0),
                                                    Pair(4, 0), Pair(5, 0), Pair(6, 0)));
+}
+
+TEST_F(LifeCycle, RestartRepeatsAStalledReadAfterTheWritesThatHaveOvertakenIt) {
+  guest.submit_read(1, {0, 1024});
+  guest.submit_write(2, {0, 512});
+  run_turns();
+  frontend::Request& read = get_backend().requests.front();
+  read.client->record_stall(read);
+  guest.submit_write(3, {512, 512}, 1);
+  run_turns();
+  ASSERT_THAT(get_backend().requests, SizeIs(3));
+  for (int restart = 0; restart < 2; ++restart) {
+    restart_agent();
+    EXPECT_THAT(get_backend().requests,
+                ElementsAre(Field(&frontend::Request::operation, Operation::kWrite),
+                            Field(&frontend::Request::operation, Operation::kWrite)));
+  }
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(2, 0), Pair(3, 0), Pair(1, 0)));
+}
+
+TEST_F(LifeCycle, FirstReadOfARestoredGuestYieldsToAWriteOfAnotherQueue) {
+  guest.submit_read(1);
+  complete_requests();
+  guest.submit_write(2, {0, 512}, 1);
+  run_turns();
+  guest.submit_read(3, {0, 512}, 0);
+  run_turns();
+  lose_inflight_region();
+  restart_agent();
+  ASSERT_THAT(get_backend().requests, SizeIs(2));
+  const frontend::Request& read = get_backend().requests.front();
+  EXPECT_TRUE(read.client->is_overtaken(read));
 }
 
 TEST_F(LifeCycle, OverlappingWritesRunOneAtATimeAcrossQueuesAndRestarts) {

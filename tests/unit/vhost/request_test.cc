@@ -240,11 +240,12 @@ TEST_F(Requests, ThatWriteOvertakeAStalledReadThatHasWaitedForADiscard) {
   get_backend().complete_request();
   run_turns();
   ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0));
-  const frontend::Request read = get_backend().requests.front();
+  frontend::Request& read = get_backend().requests.front();
   read.client->record_stall(read);
   run_turns();
   EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, 512));
-  EXPECT_TRUE(read.client->is_overtaken(read));
+  const frontend::Request& overtaken = get_backend().requests.front();
+  EXPECT_TRUE(overtaken.client->is_overtaken(overtaken));
   complete_requests();
 }
 

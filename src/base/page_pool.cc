@@ -14,7 +14,8 @@ namespace {
 constexpr size_t kPageBytes = 4 * kKiB;
 /// An unaligned read of a fragment also reads the rest of its first and last block.
 constexpr size_t kMaxPageCount = (kMaxFragmentBytes + 2 * kUnitBytes) / kPageBytes;
-constexpr size_t kMaxFreeBytes = 32 * kMiB;
+/// Within the reserve that `MemoryLimit` leaves for buffers, also at a limit of 32 MiB.
+constexpr size_t kMaxFreeBytes = 8 * kMiB;
 /// AddressSanitizer could not detect the use of a recycled buffer.
 constexpr bool kIsRecycling = !__has_feature(address_sanitizer);
 

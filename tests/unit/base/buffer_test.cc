@@ -71,7 +71,7 @@ TEST(PagePool, IsBoundedAndReleasesUnusedMemory) {
   std::vector<Buffer> buffers;
   std::generate_n(std::back_inserter(buffers), 1024, [] { return Buffer::allocate(64 * kKiB); });
   std::jthread([&] { buffers.clear(); }).join();
-  EXPECT_LE(get_page_pool_bytes(), 33 * kMiB);
+  EXPECT_LE(get_page_pool_bytes(), 9 * kMiB);
   trim_page_pool();
   trim_page_pool();
   EXPECT_EQ(get_page_pool_bytes(), 0);

@@ -16,6 +16,8 @@ constexpr size_t kPageBytes = 4 * kKiB;
 constexpr size_t kMaxPageCount = (kMaxFragmentBytes + 2 * kUnitBytes) / kPageBytes;
 /// Within the reserve that `MemoryLimit` leaves for buffers, also at a limit of 32 MiB.
 constexpr size_t kMaxFreeBytes = 8 * kMiB;
+/// A size that is no longer used must not keep the pool full.
+constexpr size_t kOverflowsPerTrim = 1024;
 /// AddressSanitizer could not detect the use of a recycled buffer.
 constexpr bool kIsRecycling = !__has_feature(address_sanitizer);
 
@@ -31,6 +33,7 @@ struct Pool {
   /// Indexed by the page count less one.
   std::array<FreeList, kMaxPageCount> lists;
   std::atomic<size_t> free_bytes = 0;
+  std::atomic<size_t> overflow_count = 0;
 };
 
 /// Never destroyed, because a static or another thread may release a buffer during the exit.
@@ -48,6 +51,9 @@ void release_pages(BufferAllocation* allocation) {
   auto* const pages = static_cast<PooledPages*>(allocation);
   Pool& pool = get_pool();
   if (!kIsRecycling || pool.free_bytes >= kMaxFreeBytes) {
+    if (++pool.overflow_count % kOverflowsPerTrim == 0) {
+      trim_page_pool();
+    }
     return free_pages(pages);
   }
   pages->reference_count.store(1, std::memory_order_relaxed);

@@ -77,5 +77,15 @@ TEST(PagePool, IsBoundedAndReleasesUnusedMemory) {
   EXPECT_EQ(get_page_pool_bytes(), 0);
 }
 
+TEST(PagePool, AnUnusedSizeYieldsItsRoom) {
+  std::vector<Buffer> buffers;
+  std::generate_n(std::back_inserter(buffers), 256, [] { return Buffer::allocate(64 * kKiB); });
+  buffers.clear();
+  for (int index = 0; index < 3000; ++index) {
+    Buffer::allocate(kUnitBytes);
+  }
+  EXPECT_LE(get_page_pool_bytes(), kUnitBytes);
+}
+
 }  // namespace
 }  // namespace flowdisk

@@ -176,23 +176,35 @@ TEST(StoreMigration, WaitsUntilTheUpgradeIsFinalized) {
   EXPECT_TRUE(cluster.wait_until([&] { return count_migrated_servers(cluster) == 4; }));
 }
 
-TEST(StoreIndex, TombstonesWithUncachedNeighborsTakeAtMostOnePercent) {
+constexpr uint64_t kTrimCount = 4096;
+
+/// Returns a store's usage at `delay` after `kTrimCount` scattered writes and their trims.
+SpaceUsage trim_uncached_sectors(uint64_t device_bytes, Duration delay) {
   ClusterOptions options = use_small_cache(
-      {.server_count = 2, .layout = {.group_count = 1}, .device_bytes = 16 * kMiB}, kKiB);
+      {.server_count = 2, .layout = {.group_count = 1}, .device_bytes = device_bytes}, kKiB);
   options.server.index_options.max_checkpoint_interval_bytes = 128 * kKiB;
   SimCluster cluster(options);
   SimDisk& disk = cluster.add_disk({.size_bytes = 16 * kMiB});
-  constexpr uint64_t kBlockCount = 4096;
   for (const auto type : {check::RequestType::kWrite, check::RequestType::kTrim}) {
-    for (uint64_t index = 0; index < kBlockCount; ++index) {
-      disk.get_client().submit_request(type, {index * 1531 % kBlockCount * 4 * kKiB, kSectorBytes});
+    for (uint64_t index = 0; index < kTrimCount; ++index) {
+      disk.get_client().submit_request(type, {index * 1531 % kTrimCount * 4 * kKiB, kSectorBytes});
     }
-    ASSERT_TRUE(cluster.wait_until([&] { return disk.get_client().is_idle(); }));
+    EXPECT_TRUE(cluster.wait_until([&] { return disk.get_client().is_idle(); }));
   }
-  cluster.run_for(3s);
+  cluster.run_for(delay);
   const SpaceUsage usage = get_store(cluster, 0).get_space_usage();
-  EXPECT_LE(usage.tombstone_bytes, usage.capacity_bytes / 100);
   expect_intact_copies(cluster);
+  return usage;
+}
+
+TEST(StoreIndex, TombstonesWithUncachedNeighborsTakeAtMostOnePercent) {
+  const SpaceUsage usage = trim_uncached_sectors(16 * kMiB, 3s);
+  EXPECT_LE(usage.tombstone_bytes, usage.capacity_bytes / 100);
+}
+
+TEST(StoreIndex, TombstonesWithUncachedNeighborsAreMergedInALargeStore) {
+  // A tombstone takes 168 bytes. Each round of a sweep waits for a poll of the map.
+  EXPECT_LT(trim_uncached_sectors(kGiB, 10s).tombstone_bytes, 168 * kTrimCount / 16);
 }
 
 // 8,000 device units/s. With a read of the index for each request, the two disks reserve 60%.

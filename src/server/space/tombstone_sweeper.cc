@@ -19,6 +19,8 @@ constexpr Duration kBatchInterval = 10ms;
 constexpr size_t kBatchExtentCount = 1024;
 /// Bounds the reads of the map in etcd.
 constexpr Duration kMinRoundInterval = 100ms;
+/// What the sweeps after trims may read of the index, which is a twentieth of a leaf per trim.
+constexpr uint64_t kMaxEntriesPerTrim = 16;
 
 }  // namespace
 
@@ -32,6 +34,7 @@ void TombstoneSweeper::request_sweep(GroupId group) {
 void TombstoneSweeper::record_trim(GroupId group) {
   if (context_.store.get_index_status().run_count > 0) {
     trimmed_groups_.insert(group);
+    ++trim_count_;
   }
 }
 
@@ -105,7 +108,9 @@ void TombstoneSweeper::start_round() {
     }
     return true;
   });
-  if (has_excess_tombstones(context_.store)) {
+  if (has_excess_tombstones(context_.store) ||
+      trim_count_ * kMaxEntriesPerTrim > context_.store.get_index_status().entry_count) {
+    trim_count_ = 0;
     for (const GroupId group : std::exchange(trimmed_groups_, {})) {
       swept_memberships_.erase(group);
     }

@@ -38,7 +38,7 @@ class TombstoneSweeper {
   /// `group` has a new tombstone whose merge was deferred.
   void request_sweep(GroupId group);
   /// `group` has a new tombstone. Its merge has seen only the cached neighbors, so a store with its
-  /// index on the device sweeps the group once it `has_excess_tombstones`.
+  /// index on the device sweeps the group once it `has_excess_tombstones`, or after many trims.
   void record_trim(GroupId group);
   bool has_unswept_groups() const;
 
@@ -84,6 +84,8 @@ class TombstoneSweeper {
   /// The groups with runs of each disk for which this process has had no watermark.
   absl::btree_map<DiskId, absl::btree_set<GroupId>> groups_without_watermark_;
   absl::btree_set<GroupId> trimmed_groups_;
+  /// Since `trimmed_groups_` was empty.
+  uint64_t trim_count_ = 0;
   /// The remaining groups of the round.
   std::deque<std::pair<GroupId, Membership>> round_;
   absl::flat_hash_map<DiskId, Version> watermarks_;

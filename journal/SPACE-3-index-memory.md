@@ -9,3 +9,16 @@ Found by an independent test of the admitted losses (model-labelled).
 - **Test:** `SlowIndexMemory.TheIndexKeepsMemoryForARebuild`, `SlowFullIndex.*`, `StorageTest.TheLowestCgroupLimitBoundsTheMemory`. A real cgroup was not tested.
 - **Cost:** A server with little memory refuses new data before its device is full, and requests that split extents can wait (SPACE-8). One hash
   lookup per index update, not measured.
+
+## Thread stacks
+
+The reproduction failed again after the index had been replaced, so the suspect was its estimate of 32 bytes per extent. But the servers ended at 35% of the capacity.
+`VmData` grew in steps of 8 MiB: I/O threads start under load, after the budget is computed, and `RLIMIT_DATA` counts their whole stacks. The script's first load had usually started most of them.
+
+| Limit set before the first load (`--idle`) | Servers that ended with `bad_alloc` |
+| --- | --- |
+| 0.2.1 | 3 of 3, in one run |
+| stacks of 8 MiB | 5 of 6, in two runs |
+| stacks of 1 MiB (chosen) | 0 of 6, in two runs |
+
+A cgroup counts only the touched pages, and was not affected. `test_server_memory.py` checks the stacks.

@@ -44,7 +44,7 @@ Nothing grew with the extents. But with the target's disks, the first step of ea
 | Change | Longest step |
 | --- | --- |
 | The entries in memory come from the memtable, and not from a search of it for each partition. The partitions are encoded 4,096 per step, and a mutation first encodes the one that it changes. | 53 to 77 ms |
-| The freeze looks up the partition only of an entry that stays in memory. | LONGEST_STEP |
+| The freeze looks up the partition only of an entry that stays in memory. | 66 to 69 ms in a busier run, so it was dropped |
 
 The manifest still has 20 MB for these disks, which adds 5% to the written bytes. A longer checkpoint interval would lengthen the replay, so the remedy is a manifest of differences.
 

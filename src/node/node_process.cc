@@ -1,6 +1,7 @@
 #include "node/node_process.h"
 
 #include <openssl/rand.h>
+#include <pthread.h>
 #include <spdlog/cfg/env.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -85,6 +86,18 @@ std::unique_ptr<SocketHolder> start_socket_holder(const NodeEntry& node) {
   return get_or_throw(SocketHolder::start_process([&node](SocketInbox& inbox) {
     serve_orphaned_guests(inbox, node.socket_directory.native());
   }));
+}
+
+/// A server starts threads under load, and RLIMIT_DATA and strict overcommit count their whole
+/// stacks. A few of the usual 8 MiB would take what `MemoryLimit` leaves to buffers and the index.
+constexpr size_t kServerStackBytes = kMiB;
+
+void set_default_stack_bytes(size_t byte_count) {
+  pthread_attr_t attributes;
+  FLOWDISK_CHECK(pthread_attr_init(&attributes) == 0 &&
+                 pthread_attr_setstacksize(&attributes, byte_count) == 0 &&
+                 pthread_setattr_default_np(&attributes) == 0);
+  pthread_attr_destroy(&attributes);
 }
 
 class NodeProcess {
@@ -460,6 +473,7 @@ void run_node(const NodeConfig& config) {
     case NodeRole::kManager:
       return NodeProcess(config).run_manager();
     case NodeRole::kServer:
+      set_default_stack_bytes(kServerStackBytes);
       return NodeProcess(config).run_server();
     case NodeRole::kCoordinator:
       return NodeProcess(config).run_coordinator();

@@ -6,11 +6,13 @@ which stands for its machine's memory. One client then makes random 512 B writes
 servers are started again under the same limit.
 
 --control makes the same writes within 4 MiB. ENOSPC for the writer counts as holding.
+--idle sets the limit before the first load, so that all I/O threads start under it.
 """
 
 import re
 import resource
 import subprocess
+import sys
 import time
 
 from local_pool import MIB, LocalPool, connect_nbd, create_block, read_label, run_script
@@ -57,7 +59,8 @@ def main(is_control):
         handle = connect_nbd(pool.create_attached_disk("payments", "4M"))
         handle.pwrite(create_block("data"), 0)
         uri = pool.create_attached_disk("test", "64G")
-        start_writer(pool, uri, "4M", 50_000).wait()
+        if "--idle" not in sys.argv:
+            start_writer(pool, uri, "4M", 50_000).wait()
         process_ids = [pool.get_process_ids()[server] for server in pool.servers]
         limit = max(map(get_data_bytes, process_ids)) + HEADROOM_BYTES
         for process_id in process_ids:

@@ -224,6 +224,9 @@ class Benchmark {
           sequences_[block + offset / options_.block_bytes * options_.disk_count] = sequence;
         }
       }
+      // A server compares the versions first.
+      store_->visit_extents(group, {disk, range.offset}, {disk, range.end()},
+                            [&](const Extent& local) { return local.version.sequence < sequence; });
       store_->advance_watermark(disk,
                                 {kSession, sequence - std::min(sequence, pending_count_ - 1)});
       store_->put(group, {disk, range, {kSession, sequence}, ExtentKind::kData, true}, data);

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "host/attached_disk.h"
+#include "host/replay_handover.h"
 
 namespace flowdisk::host {
 
@@ -16,7 +17,7 @@ class DiskTable {
   using DiskMap = absl::btree_map<DiskId, std::unique_ptr<AttachedDisk>>;
 
   /// Sets `context.report_status`.
-  explicit DiskTable(HostContext& context);
+  DiskTable(HostContext& context, ReplayHandover& handover);
 
   /// Adds the disks of the state file at once, and starts them through `HostContext::pacer`.
   void restore_disks(const pb::HostState& state);
@@ -43,6 +44,7 @@ class DiskTable {
   void send_statuses(StatusMap statuses, bool is_durable);
 
   HostContext& context_;
+  ReplayHandover& handover_;
   DiskMap disks_;
   /// See `pb::HostState::retired_export_names`.
   std::set<std::string> retired_names_;

@@ -112,6 +112,7 @@ class Agent final : public HostAgent {
     // A host without attachments has nothing to lose in another pool.
     stored_pool_id_ = state->disks().empty() ? 0 : state->pool_id();
     pool_->set_pool_id(get_pool_id());
+    handover_.restore_writes(*state);
     disks_.restore_disks(*state);
     for (const pb::UnmetEvent& event : state->events()) {
       events_.add_event(event);
@@ -140,6 +141,7 @@ class Agent final : public HostAgent {
     state.set_host_name(name_);
     state.set_pool_id(get_pool_id());
     events_.store_events(state);
+    handover_.store_writes(state);
     disks_.store_retired_names(state);
     std::string bytes = state.SerializeAsString();
     append_stored_disks(bytes);
@@ -159,6 +161,7 @@ class Agent final : public HostAgent {
 
   void handle_manager_connected() {
     pool_->set_pool_id(get_pool_id());
+    handover_.handle_manager_connected();
     clients_.handle_manager_connected();
     reporter_.handle_manager_connected();
     events_.send_events();
@@ -175,6 +178,10 @@ class Agent final : public HostAgent {
         clients_.handle_complete_update();
       }
       context_.pacer.run_task([this] { sharing_.handle_attachments_changed(); });
+    } else if (message.has_released_writes()) {
+      handover_.import_batch(message.released_writes());
+    } else if (message.has_released_writes_acknowledgement()) {
+      handover_.handle_acknowledgement(message.released_writes_acknowledgement());
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());
     } else if (message.has_event_acknowledgement()) {
@@ -220,7 +227,8 @@ class Agent final : public HostAgent {
   std::unique_ptr<ManagerLink> manager_;
   StateStore store_;
   HostContext context_;
-  DiskTable disks_{context_};
+  ReplayHandover handover_{context_};
+  DiskTable disks_{context_, handover_};
   ClientReporter clients_{context_, disks_};
   EventOutbox events_{context_};
   DemandReporter reporter_{context_, disks_, events_};

@@ -22,7 +22,8 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       upgrade(loop, leadership, pool, stored.capacity.format_version() != 0),
       flows(loop, catalog, config.report_delay),
       capacity(loop, leadership, pool, catalog, flows, stored.capacity),
-      feed(loop, catalog, peers, upgrade, stored.secret),
+      released_writes(loop, leadership, catalog, peers, std::move(stored.released_writes)),
+      feed(loop, catalog, peers, upgrade, released_writes, stored.secret),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
       reconciler(catalog, writer, peers, feed, orphans, access, pool, config.name, stored.secret,
                  leadership.get_leader().restore_epoch()),
@@ -92,6 +93,11 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
     events.handle_report(peer.name, message.event_report());
   } else if (is_host && message.has_ownership_request()) {
     migrations.handle_request(peer.name, message.ownership_request());
+  } else if (is_host && message.has_released_writes()) {
+    FLOWDISK_RETURN_IF_ERROR(released_writes.add_batch(peer.name, message.released_writes()));
+    feed.repeat_attachment(message.released_writes().disk());
+  } else if (is_host && message.has_released_writes_acknowledgement()) {
+    released_writes.handle_acknowledgement(peer.name, message.released_writes_acknowledgement());
   } else if (is_host && message.has_drain_progress()) {
     feed.extend_release(peer.name, message.drain_progress());
   } else if (peer.role == Role::kServer && message.has_server_report()) {

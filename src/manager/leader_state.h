@@ -48,6 +48,7 @@ struct LeaderState {
   CopySeparator separator{loop, pool};
   FlowTable flows;
   CapacityPlanner capacity;
+  ReleasedWriteTable released_writes;
   AttachmentFeed feed;
   ClientTable clients{peers};
   FailureTable failures{loop, flows, events};

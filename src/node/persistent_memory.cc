@@ -23,7 +23,7 @@ class MappedFile {
   std::span<std::byte> extend_mapping(size_t min_bytes) {
     const int error = map_file(min_bytes);
     if (std::exchange(last_error_, error) != error && error != 0 && min_bytes > 0) {
-      spdlog::warn("cannot extend '{}' to {} bytes: {}; a restart would lose part of it", path_,
+      spdlog::warn("cannot extend '{}' to {} bytes: {}; a restart could lose part of it", path_,
                    min_bytes, std::strerror(error));
     }
     return bytes_;
@@ -32,11 +32,16 @@ class MappedFile {
  private:
   /// Returns an `errno` value, or 0.
   int map_file(size_t min_bytes) {
+    struct stat status{};
+    if (file_.is_open() && fstat(file_.get(), &status) == 0 && status.st_nlink == 0) {
+      file_ = FileDescriptor();
+    } else if (last_error_ == 0 && !bytes_.empty() && min_bytes <= bytes_.size()) {
+      return 0;
+    }
     if (!file_.is_open()) {
       file_ = FileDescriptor(open(
           path_.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | (min_bytes > 0 ? O_CREAT : 0), 0600));
     }
-    struct stat status{};
     if (!file_.is_open() || fstat(file_.get(), &status) != 0) {
       return errno;
     }

@@ -6,7 +6,8 @@
 
 namespace flowdisk {
 
-/// Maps the file `path`, which it creates when it first grows. It never syncs the file.
+/// Maps the file `path`, which it creates when it first grows, and again after its deletion.
+/// It never syncs the file.
 PersistentMemory map_persistent_memory(std::string path);
 
 }  // namespace flowdisk

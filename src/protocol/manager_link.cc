@@ -36,9 +36,21 @@ class ReconnectingManagerLink final : public ManagerLink {
   uint64_t get_leader_pool_id() const override { return leader_pool_id_; }
 
   void send(const pb::ControlMessage& message) override {
-    if (is_connected() && leader_->channel->get_queued_bytes() < kMaxQueuedBytes) {
+    if (!is_connected()) {
+      return;
+    }
+    const size_t queued_bytes = leader_->channel->get_queued_bytes();
+    bulk_bytes_ = std::min(bulk_bytes_, queued_bytes);
+    if (queued_bytes - bulk_bytes_ < kMaxQueuedBytes) {
       leader_->channel->send(MessageType::kControl, message);
       send_time_ = loop_.now();
+    }
+  }
+
+  void send_bulk(const pb::ControlMessage& message) override {
+    if (is_connected()) {
+      leader_->channel->send(MessageType::kControl, message);
+      bulk_bytes_ += message.ByteSizeLong();
     }
   }
 
@@ -188,6 +200,8 @@ class ReconnectingManagerLink final : public ManagerLink {
   uint64_t refused_pool_id_ = 0;
   int64_t reported_expiry_ = 0;
   Time send_time_ = Time::min();
+  /// An upper bound on the part of the send queue that is from `send_bulk`.
+  size_t bulk_bytes_ = 0;
   int silent_tick_count_ = 0;
   Timer tick_timer_{loop_, [this] { handle_tick(); }};
 };

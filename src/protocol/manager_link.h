@@ -40,6 +40,8 @@ class ManagerLink {
   virtual uint64_t get_leader_pool_id() const = 0;
   /// Drops `message` while no leader is connected or the send queue is full.
   virtual void send(const pb::ControlMessage& message) = 0;
+  /// Like `send`, but `message` does not count toward the queue's limit. The caller bounds these.
+  virtual void send_bulk(const pb::ControlMessage& message) = 0;
 };
 
 /// `managers` may be empty, which gives a link that never connects.

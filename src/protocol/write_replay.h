@@ -6,7 +6,7 @@ namespace flowdisk {
 
 /// Of one `pb::WriteReplay`. A server applies them in one step of its event loop.
 inline constexpr size_t kMaxReplayWriteCount = 256;
-/// Of `pb::AttachmentStatus::unrecorded_writes`: 16,384 writes.
-inline constexpr size_t kMaxUnrecordedWriteBytes = 1 << 20;
+/// Of `pb::ReleasedWrites::records`: 4,096 writes.
+inline constexpr size_t kMaxReleasedBatchBytes = 256 << 10;
 
 }  // namespace flowdisk

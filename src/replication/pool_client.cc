@@ -46,14 +46,13 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     pool_.links[server]->send_message(message);
   }
 
-  std::string export_unrecorded_writes(DiskId disk) override {
-    return pool_.replay_log.export_writes(disk);
+  ReplayLog* get_replay_log() override { return &pool_.replay_log; }
+
+  void probe_server(ServerId server) override {
+    pool_.links[server]->get_routes().ping_idle_routes(kPingDelay);
   }
 
-  void import_unrecorded_writes(DiskId disk, uint32_t attach_epoch,
-                                std::string_view writes) override {
-    pool_.replay_log.import_writes(disk, attach_epoch, writes);
-    // A predecessor that was fenced reports late, while the session waits for its leases.
+  void start_replays() override {
     for (ReplicatedSession* session : sessions_) {
       if (Replicator* replicator = session->get_replicator()) {
         replicator->start_replays();

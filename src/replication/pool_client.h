@@ -23,6 +23,8 @@
 
 namespace flowdisk {
 
+class ReplayLog;
+
 enum class IoResult : uint8_t {
   kOk,
   /// A write to unallocated sectors was refused before it got a sequence, so it changed nothing.
@@ -234,11 +236,12 @@ class PoolClient {
   virtual void send_policy_demands(ServerId server, pb::PolicyDemands demands) = 0;
   /// Sets the receiver of the answers.
   virtual void set_demands_callback(Callback<void(const pb::PolicyDemands&)> on_demands) = 0;
-  /// Returns the newest acknowledged writes of `disk` that a rollback could remove unnoticed.
-  virtual std::string export_unrecorded_writes(DiskId /*disk*/) { return {}; }
-  /// Makes the session under `attach_epoch` replay the `writes` that another host has exported.
-  virtual void import_unrecorded_writes(DiskId /*disk*/, uint32_t /*attach_epoch*/,
-                                        std::string_view /*writes*/) {}
+  /// Returns null if this client logs no writes.
+  virtual ReplayLog* get_replay_log() { return nullptr; }
+  /// Makes the open sessions replay the writes that were imported into that log.
+  virtual void start_replays() {}
+  /// Pings `server` unless it has just answered, so that `get_server_state` shows a silent failure.
+  virtual void probe_server(ServerId /*server*/) {}
   /// Allowed before the map is known. At most one session per disk; each is destroyed before the
   /// client.
   virtual std::unique_ptr<DiskSession> open_session(SessionOptions options) = 0;

@@ -1,17 +1,18 @@
 #include "replication/replay_log.h"
 
 #include <algorithm>
-#include <cstring>
 #include <utility>
 
 #include "placement/cluster_map.h"
 #include "placement/holdings.h"
-#include "protocol/write_replay.h"
 
 namespace flowdisk {
 namespace {
 
 using Copy = LoggedWrite::Copy;
+using ServerPredicate = absl::FunctionRef<bool(ServerId)>;
+
+bool select_no_server(ServerId /*server*/) { return false; }
 
 const pb::Group& get_group(const pb::ClusterMap& map, const LoggedWrite& write) {
   return map.groups(static_cast<int>(write.record.group));
@@ -23,11 +24,12 @@ bool has_restarted(const pb::ClusterMap& map, const Copy& copy) {
 
 /// Returns true if one process has been a complete member since it acknowledged `write`. Every
 /// other member has then been compared with a copy that had the write.
-bool has_continuous_copy(const pb::ClusterMap& map, const LoggedWrite& write) {
+bool has_continuous_copy(const pb::ClusterMap& map, const LoggedWrite& write,
+                         ServerPredicate will_restart = select_no_server) {
   return std::ranges::any_of(write.copies, [&](const Copy& copy) {
     const pb::Member* member = find_member(get_group(map, write), copy.server);
-    return copy.was_complete && !has_restarted(map, copy) && member != nullptr &&
-           member->state() == pb::Member::COMPLETE &&
+    return copy.was_complete && !has_restarted(map, copy) && !will_restart(copy.server) &&
+           member != nullptr && member->state() == pb::Member::COMPLETE &&
            member->join_epoch() <= write.record.group_epoch;
   });
 }
@@ -44,12 +46,13 @@ bool is_superseded(const pb::ClusterMap& map, const LoggedWrite& write, const Co
                             : !is_holder(group, copy.server));
 }
 
-bool is_suspect(const pb::ClusterMap& map, const LoggedWrite& write) {
+bool is_suspect(const pb::ClusterMap& map, const LoggedWrite& write,
+                ServerPredicate will_restart = select_no_server) {
   const auto may_be_rolled_back = [&](const Copy& copy) {
-    return !copy.is_settled && has_restarted(map, copy);
+    return !copy.is_settled && (has_restarted(map, copy) || will_restart(copy.server));
   };
   return write.copies.empty() || (std::ranges::any_of(write.copies, may_be_rolled_back) &&
-                                  !has_continuous_copy(map, write));
+                                  !has_continuous_copy(map, write, will_restart));
 }
 
 /// Returns true if `write` is of another pool, or an operator has given it up.
@@ -89,6 +92,16 @@ void ReplayLog::add_write(LoggedWrite write) {
   // The new slot is valid before the old one is freed.
   write.slot = records_.store_record(write.record);
   writes_.push_back(std::move(write));
+  recent_call_count_ = 0;
+}
+
+std::vector<ServerId> ReplayLog::take_recent_servers() {
+  std::vector<ServerId> servers;
+  if (recent_call_count_ < 2 && !writes_.empty()) {
+    ++recent_call_count_;
+    std::ranges::transform(writes_.back().copies, std::back_inserter(servers), &Copy::server);
+  }
+  return servers;
 }
 
 void ReplayLog::prune_writes() {
@@ -117,6 +130,7 @@ void ReplayLog::handle_map(const pb::ClusterMap& map) {
     }
   }
   prune_writes();
+  may_have_risk_ = true;
   suspect_disks_.clear();
   for (const LoggedWrite& write : writes_) {
     if (is_suspect(map, write)) {
@@ -142,27 +156,74 @@ std::vector<LoggedWrite> ReplayLog::take_suspect_writes(const pb::ClusterMap& ma
 }
 
 void ReplayLog::return_suspect_write(LoggedWrite write) {
+  may_have_risk_ = true;
   suspect_disks_.insert(write.record.disk);
   add_write(std::move(write));
 }
 
-std::string ReplayLog::export_writes(DiskId disk) {
-  prune_writes();
-  std::vector<ReplayRecord> records = records_.list_records(disk);
-  std::ranges::sort(records, std::greater(), &ReplayRecord::get_version);
-  return {reinterpret_cast<const char*>(records.data()),
-          std::min(records.size() * sizeof(ReplayRecord), kMaxUnrecordedWriteBytes)};
+void ReplayLog::import_records(std::span<const ReplayRecord> records) {
+  absl::flat_hash_set<ReplayRecordKey> keys;
+  std::vector<LoggedWrite> imported;
+  for (const ReplayRecord& record : records) {
+    if (keys.insert(record.get_key()).second) {
+      // The new slot is valid before the old one is freed.
+      imported.push_back({.record = record, .slot = records_.store_record(record)});
+    }
+  }
+  erase_records(keys);
+  for (LoggedWrite& write : imported) {
+    return_suspect_write(std::move(write));
+  }
 }
 
 void ReplayLog::import_writes(DiskId disk, uint32_t attach_epoch, std::string_view writes) {
-  for (; writes.size() >= sizeof(ReplayRecord); writes.remove_prefix(sizeof(ReplayRecord))) {
-    ReplayRecord record;
-    std::memcpy(&record, writes.data(), sizeof(record));
-    if (record.is_valid() && record.disk == disk && record.session.attach_epoch < attach_epoch) {
-      record.attach_epoch = attach_epoch;
-      return_suspect_write({.record = record});
+  std::vector<ReplayRecord> records = decode_records(writes);
+  std::erase_if(records, [&](const ReplayRecord& record) {
+    return record.disk != disk || record.session.attach_epoch >= attach_epoch;
+  });
+  for (ReplayRecord& record : records) {
+    record.attach_epoch = attach_epoch;
+  }
+  import_records(records);
+}
+
+void ReplayLog::erase_records(const absl::flat_hash_set<ReplayRecordKey>& keys) {
+  std::erase_if(writes_,
+                [&](const LoggedWrite& write) { return keys.contains(write.record.get_key()); });
+}
+
+std::vector<ReplayRecord> ReplayLog::list_records(
+    absl::FunctionRef<bool(DiskId)> is_selected) const {
+  std::vector<ReplayRecord> records;
+  std::ranges::copy_if(
+      records_.get_slots(), std::back_inserter(records),
+      [&](const ReplayRecord& record) { return record.disk != 0 && is_selected(record.disk); });
+  return records;
+}
+
+std::vector<ReplayRecord> ReplayLog::list_at_risk_records(const pb::ClusterMap* map,
+                                                          ServerPredicate has_failed) {
+  for (int server = 0; map != nullptr && server < map->servers_size(); ++server) {
+    may_have_risk_ |= map->servers(server).is_up() && has_failed(server);
+  }
+  if (!may_have_risk_) {
+    return {};
+  }
+  prune_writes();
+  const std::span<const ReplayRecord> slots = records_.get_slots();
+  std::vector<bool> is_safe(slots.size());
+  for (const LoggedWrite& write : writes_) {
+    is_safe[write.slot.get_deleter().index] =
+        map != nullptr && (is_void(*map, write) || !is_suspect(*map, write, has_failed));
+  }
+  std::vector<ReplayRecord> records;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    if (slots[index].disk != 0 && !is_safe[index]) {
+      records.push_back(slots[index]);
     }
   }
+  may_have_risk_ = !records.empty();
+  return records;
 }
 
 }  // namespace flowdisk

@@ -4,9 +4,9 @@
 
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
+#include <absl/functional/function_ref.h>
 
-#include <string>
-#include <string_view>
+#include <span>
 #include <vector>
 
 #include "protocol/cluster_map.pb.h"
@@ -58,9 +58,22 @@ class ReplayLog {
   std::vector<LoggedWrite> take_suspect_writes(const pb::ClusterMap& map, DiskId disk);
   /// Takes back a write whose replay is unfinished.
   void return_suspect_write(LoggedWrite write);
-  /// See `PoolClient` for these two.
-  std::string export_writes(DiskId disk);
+  /// Adds writes of another process or host. Each replaces an earlier entry of the same write.
+  void import_records(std::span<const ReplayRecord> records);
+  /// Makes the session under `attach_epoch` replay the encoded `writes` of the disk's former owner.
   void import_writes(DiskId disk, uint32_t attach_epoch, std::string_view writes);
+  /// Does not affect the writes that `take_suspect_writes` has returned.
+  void erase_records(const absl::flat_hash_set<ReplayRecordKey>& keys);
+  /// Includes the writes that `take_suspect_writes` has returned, as does the next function.
+  std::vector<ReplayRecord> list_records(absl::FunctionRef<bool(DiskId)> is_selected) const;
+  /// Returns the writes that need a replay, or will if the servers that `has_failed` selects
+  /// restart. `map` may be null.
+  std::vector<ReplayRecord> list_at_risk_records(const pb::ClusterMap* map,
+                                                 absl::FunctionRef<bool(ServerId)> has_failed);
+  /// Returns the servers of the newest write, in the first two calls after it was added.
+  std::vector<ServerId> take_recent_servers();
+  /// See `ReplayRecordTable::restore_copy`.
+  void restore_persistent_copy() { records_.restore_copy(); }
   size_t get_write_count() const { return writes_.size(); }
 
  private:
@@ -80,6 +93,9 @@ class ReplayLog {
   std::vector<RecordedPosition> recorded_positions_;
   /// Includes each disk that has a suspect write.
   absl::flat_hash_set<DiskId> suspect_disks_;
+  /// False only if no write is at risk as long as every up server is reachable.
+  bool may_have_risk_ = true;
+  int recent_call_count_ = 0;
   /// The size of `writes_` at which it is pruned next.
   size_t prune_count_ = kMinPruneCount;
 };

@@ -4,6 +4,8 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string_view>
+#include <tuple>
 #include <vector>
 
 #include "base/types.h"
@@ -28,17 +30,30 @@ struct ReplayRecord {
   uint16_t format_version = kFormatVersion;
 
   Version get_version() const { return {session, sequence}; }
+  /// Identifies the write among those of all disks.
+  auto get_key() const {
+    return std::tuple(disk, session.attach_epoch, session.counter, session.nonce, sequence,
+                      range.offset);
+  }
   /// Returns false if a server would refuse the write.
   bool is_valid() const;
 };
 
 static_assert(sizeof(ReplayRecord) == 64);
 
+using ReplayRecordKey = decltype(ReplayRecord().get_key());
+
+inline std::string_view encode_records(std::span<const ReplayRecord> records) {
+  return {reinterpret_cast<const char*>(records.data()), records.size_bytes()};
+}
+/// Omits the invalid records.
+std::vector<ReplayRecord> decode_records(std::string_view bytes);
+
 /// Returns memory that outlives the process but not the machine, after it has tried to extend it
-/// with zeros to `min_bytes`. It may move in each call.
+/// with zeros to `min_bytes`. It may move in each call, and may then have lost its contents.
 using PersistentMemory = std::function<std::span<std::byte>(size_t min_bytes)>;
 
-/// Keeps records in persistent memory, so that a kill at any instruction loses none.
+/// Keeps records, with a copy in persistent memory so that a kill at any instruction loses none.
 class ReplayRecordTable {
  public:
   /// Frees its record when it is destroyed, unless the table is closed.
@@ -53,18 +68,23 @@ class ReplayRecordTable {
 
   /// Returns the valid records of the previous process. Call it once, before `store_record`.
   std::vector<std::pair<ReplayRecord, Slot>> load_records();
-  /// Returns null if the memory cannot grow.
   Slot store_record(const ReplayRecord& record);
-  std::vector<ReplayRecord> list_records(DiskId disk) const;
+  /// Indexed by `SlotDeleter::index`, with the free slots.
+  std::span<const ReplayRecord> get_slots() const { return slots_; }
+  /// Restores the copy if the memory has been replaced, or could not grow before.
+  void restore_copy();
   /// Leaves the records to the next process.
   void close() { is_closed_ = true; }
 
  private:
-  void map_slots(size_t min_count);
+  std::span<ReplayRecord> map_copy(size_t min_count) const;
+  void copy_slot(size_t index);
   void free_slot(size_t index);
 
   PersistentMemory memory_;
-  std::span<ReplayRecord> slots_;
+  std::vector<ReplayRecord> slots_;
+  /// Shorter than `slots_` while the memory cannot grow.
+  std::span<ReplayRecord> copy_;
   std::vector<size_t> free_indexes_;
   bool is_closed_ = false;
 };

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "manager/catalog/catalog_keys.h"
 #include "placement/merge.h"
 #include "protocol/channel.h"
 #include "protocol/session_codec.h"
@@ -150,15 +151,36 @@ TEST_F(WriteReplay, SurvivesARestartOfTheAgentDuringTheReplay) {
   expect_wait_for_partner();
 }
 
-/// Host 0 reaches the manager, and has written just before the crash of all servers.
-class ReplayHandover : public WriteReplay {
+/// Host 0 reaches the manager.
+class ReplayTransfer : public WriteReplay {
  protected:
   void SetUp() override {
     cluster.get_network().heal_all();
     cluster.run_for(3s);
     WriteReplay::SetUp();
+  }
+
+  void write_and_crash_servers() {
     ASSERT_TRUE(cluster.write_block());
     cluster.crash_all_servers();
+  }
+
+  void restart_leader() {
+    cluster.find_leader()->restart();
+    cluster.run_for(10s);
+    ASSERT_NE(cluster.find_leader(), nullptr);
+  }
+
+  /// No position reaches etcd afterwards.
+  void isolate_servers_from_etcd() {
+    for (const ServerNode* node : cluster.get_servers()) {
+      cluster.get_network().block_both_ways({node->get_name(), SimMetadata::kMachine});
+    }
+  }
+
+  size_t count_stored_batches() {
+    const std::string prefix(kReleasedWritePrefix);
+    return cluster.get_metadata().read_now({prefix, prefix + '~'}).size();
   }
 
   void migrate_disk() {
@@ -185,6 +207,15 @@ class ReplayHandover : public WriteReplay {
   }
 };
 
+/// Host 0 has written just before the crash of all servers.
+class ReplayHandover : public ReplayTransfer {
+ protected:
+  void SetUp() override {
+    ReplayTransfer::SetUp();
+    write_and_crash_servers();
+  }
+};
+
 TEST_F(ReplayHandover, FollowsADetachment) {
   ASSERT_NO_FATAL_FAILURE(detach_disk());
   host.crash(CrashKind::kPowerLoss);
@@ -194,15 +225,146 @@ TEST_F(ReplayHandover, FollowsADetachment) {
 
 TEST_F(ReplayHandover, SurvivesALeaderChangeWhileTheDiskIsDetached) {
   ASSERT_NO_FATAL_FAILURE(detach_disk());
-  cluster.find_leader()->restart();
-  cluster.run_for(10s);
-  ASSERT_NE(cluster.find_leader(), nullptr);
+  ASSERT_NO_FATAL_FAILURE(restart_leader());
   ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
-  roll_back_without_partner();
-  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
-  ASSERT_THAT(cluster.list_safety_violations(), IsEmpty());
-  cluster.read_block();
-  expect_unless_open_bug("STALE-22", cluster.list_safety_violations(), IsEmpty());
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayHandover, SurvivesTheLossOfTheFormerOwnerAndOfTheLeader) {
+  ASSERT_NO_FATAL_FAILURE(detach_disk());
+  host.crash(CrashKind::kPowerLoss);
+  ASSERT_NO_FATAL_FAILURE(restart_leader());
+  EXPECT_EQ(count_stored_batches(), 1);
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  expect_replay_by_next_owner();
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(ReplayHandover, SurvivesADetachmentThatTheOwnerLearnsFromTheNextLeader) {
+  host.set_paused(true);
+  cluster.disk.get_client().close();
+  // No server can confirm the revocation.
+  ASSERT_THAT(cluster.call_api("POST", "/v1/disks/disk-0/detach", {{"force", true}}).body.dump(),
+              HasSubstr("is stored"));
+  cluster.get_network().reset_connections({"host-0", cluster.find_leader()->get_name()});
+  ASSERT_NO_FATAL_FAILURE(restart_leader());
+  host.set_paused(false);
+  cluster.run_for(5s);
+  host.crash(CrashKind::kPowerLoss);
+  ASSERT_NO_FATAL_FAILURE(restart_leader());
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayHandover, SurvivesAPowerLossOfTheNextOwner) {
+  ASSERT_NO_FATAL_FAILURE(detach_disk());
+  host.crash(CrashKind::kPowerLoss);
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  cluster.run_for(2s);
+  cluster.get_host(1).restart(CrashKind::kPowerLoss);
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayHandover, SurvivesALaterPowerLossOfTheHost) {
+  cluster.run_for(1s);
+  host.restart(CrashKind::kPowerLoss);
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayHandover, SurvivesTheDeletionOfTheSocketDirectoryWhileTheAgentIsDown) {
+  cluster.run_for(1s);
+  host.crash();
+  host.delete_replay_file();
+  host.start();
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayTransfer, SurvivesAnEarlierDeletionOfTheSocketDirectory) {
+  host.delete_replay_file();
+  cluster.run_for(1s);
+  write_and_crash_servers();
+  host.restart();
+  expect_replay_by_next_owner();
+}
+
+/// The file of the replay log is empty and cannot grow.
+class FullSocketDirectory : public ReplayTransfer {
+ protected:
+  void SetUp() override {
+    host.crash();
+    host.delete_replay_file();
+    host.is_socket_directory_full = true;
+    host.start();
+    ReplayTransfer::SetUp();
+    write_and_crash_servers();
+  }
+};
+
+TEST_F(FullSocketDirectory, KeepsTheLogAtARestart) {
+  cluster.run_for(1s);
+  host.restart();
+  expect_replay_by_next_owner();
+}
+
+TEST_F(FullSocketDirectory, KeepsTheLogInAMigration) {
+  migrate_disk();
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayTransfer, SlowHandoverOfALogAboveTheLimitsOfTheSendQueues) {
+  constexpr size_t kQueueDepth = 100;
+  constexpr size_t kWriteCount = 140'000;
+  isolate_servers_from_etcd();
+  // The only write of `kBlock` is the oldest one.
+  ASSERT_TRUE(cluster.write_block());
+  size_t completed_count = 0;
+  while (completed_count < kWriteCount) {
+    const size_t target_count = completed_count + kQueueDepth;
+    for (size_t index = 0; index < kQueueDepth; ++index) {
+      cluster.disk.get_client().submit_request(
+          kWrite, {kHole.offset + index % 64 * kSectorBytes, kSectorBytes},
+          [&](auto&&...) { ++completed_count; });
+    }
+    ASSERT_TRUE(cluster.wait_until([&] { return completed_count == target_count; }));
+  }
+  cluster.crash_all_servers();
+  cluster.get_network().heal_all();
+  migrate_disk();
+  host.crash(CrashKind::kPowerLoss);
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayHandover, FollowsAMigrationWhoseSourceNeverLearnsOfItsFence) {
+  for (const ServerNode* node : cluster.get_servers()) {
+    cluster.get_network().block_both_ways({"host-0", node->get_name()});
+  }
+  for (const CoordinatorNode* node : cluster.get_coordinators()) {
+    cluster.get_network().block_both_ways({"host-0", node->get_name()});
+  }
+  cluster.disk.get_client().submit_request(kRead, kHole);
+  cluster.run_for(100ms);
+  migrate_disk();
+  expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayTransfer, WritesNothingToEtcdWhileTheServersAreUp) {
+  ASSERT_TRUE(cluster.write_block());
+  ASSERT_NO_FATAL_FAILURE(detach_disk());
+  cluster.run_for(5s);
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(ReplayTransfer, StoresTheLogIfTheServersFailAfterTheDetachment) {
+  isolate_servers_from_etcd();
+  ASSERT_TRUE(cluster.write_block());
+  ASSERT_NO_FATAL_FAILURE(detach_disk());
+  cluster.crash_all_servers();
+  cluster.get_network().heal_all();
+  cluster.run_for(1s);
+  host.crash(CrashKind::kPowerLoss);
+  ASSERT_NO_FATAL_FAILURE(restart_leader());
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  expect_replay_by_next_owner();
 }
 
 TEST_F(ReplayHandover, FollowsAMigration) {

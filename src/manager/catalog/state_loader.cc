@@ -11,13 +11,15 @@ namespace {
 
 /// A page must arrive within the etcd client's request timeout on a busy machine.
 constexpr size_t kPageEntryCount = 2000;
+/// The same for entries of up to `kMaxReleasedBatchBytes`.
+constexpr size_t kPageBatchCount = 16;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kErrorDelay = 5s;
 
-MetadataRange make_prefix_range(std::string_view prefix) {
+MetadataRange make_prefix_range(std::string_view prefix, size_t limit = kPageEntryCount) {
   std::string end_key(prefix);
   ++end_key.back();
-  return {std::string(prefix), std::move(end_key), kPageEntryCount};
+  return {std::string(prefix), std::move(end_key), limit};
 }
 
 std::vector<RangePager> list_ranges(const pb::LeaderRecord& leader) {
@@ -26,6 +28,7 @@ std::vector<RangePager> list_ranges(const pb::LeaderRecord& leader) {
       make_prefix_range(kDeletedDiskPrefix),    make_prefix_range(kPolicyPrefix),
       {.start_key = std::string(kCapacityKey)}, {.start_key = std::string(kSecretKey)},
       {.start_key = std::string(kMapKey)}};
+  ranges.insert(ranges.begin(), make_prefix_range(kReleasedWritePrefix, kPageBatchCount));
   if (leader.restore_epoch() != 0) {
     ranges.insert(ranges.begin(), make_prefix_range(kRevocationPrefix));
   }
@@ -62,7 +65,8 @@ void StateLoader::handle_page(const Result<std::vector<MetadataEntry>>& entries)
     }
   }
   record_count_ += entries->size();
-  if (!ranges_.back().advance_page(*entries, entries->size() == kPageEntryCount)) {
+  const bool is_truncated = !entries->empty() && entries->size() == ranges_.back().get_page().limit;
+  if (!ranges_.back().advance_page(*entries, is_truncated)) {
     ranges_.pop_back();
   }
   if (!ranges_.empty()) {
@@ -94,6 +98,9 @@ Result<> StateLoader::load_entry(const MetadataEntry& entry) {
   } else if (entry.key == kCapacityKey && !state_.capacity.ParseFromString(entry.value)) {
     spdlog::warn("{}: the record {} is corrupt; measuring again", config_.name, entry.key);
     state_.capacity.Clear();
+  } else if (entry.key.starts_with(kReleasedWritePrefix) &&
+             !state_.released_writes.emplace_back().ParseFromString(entry.value)) {
+    return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry.key);
   } else if (entry.key.starts_with(kEventPrefix)) {
     uint64_t sequence = 0;
     if (!absl::SimpleAtoi(entry.key.substr(kEventPrefix.size()), &sequence) ||

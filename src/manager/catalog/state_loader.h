@@ -7,6 +7,7 @@
 #include "manager/catalog/catalog.h"
 #include "manager/leadership.h"
 #include "manager/manager.h"
+#include "protocol/control.pb.h"
 #include "runtime/range_pager.h"
 
 namespace flowdisk {
@@ -18,6 +19,7 @@ struct StoredState {
   pb::ClusterMap map;
   std::string secret;
   pb::CapacityRecord capacity;
+  std::vector<pb::ReleasedWrites> released_writes;
 };
 
 /// Retries until it succeeds. Only the leader writes the catalog, so the pages are consistent.

@@ -5,7 +5,6 @@
 #include "manager/catalog/migration_record.h"
 #include "protocol/attachment_token.h"
 #include "protocol/host_state.pb.h"
-#include "protocol/write_replay.h"
 #include "qos/rate_budget.h"
 
 namespace flowdisk {
@@ -19,7 +18,7 @@ constexpr Duration kForcedReleaseTimeout = 500ms;
 /// The same, from each report of progress.
 constexpr Duration kReleaseExtension = 1s;
 constexpr Duration kWaitInterval = 50ms;
-/// A larger status is ignored. Its `unrecorded_writes` have a limit of their own.
+/// A larger status is ignored.
 constexpr size_t kMaxStatusBytes = 16 * kKiB;
 constexpr size_t kMaxProblemBytes = 512;
 
@@ -34,8 +33,14 @@ uint32_t get_former_owner_epoch(const pb::DiskRecord& disk) {
 }  // namespace
 
 AttachmentFeed::AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers,
-                               const UpgradeControl& upgrade, std::string secret)
-    : loop_(loop), catalog_(catalog), peers_(peers), upgrade_(upgrade), secret_(std::move(secret)) {
+                               const UpgradeControl& upgrade, ReleasedWriteTable& released_writes,
+                               std::string secret)
+    : loop_(loop),
+      catalog_(catalog),
+      peers_(peers),
+      upgrade_(upgrade),
+      released_writes_(released_writes),
+      secret_(std::move(secret)) {
   catalog.add_observer([this](auto* before, auto* after) { handle_disk_changed(before, after); });
 }
 
@@ -94,6 +99,12 @@ void AttachmentFeed::mark_changed(const std::string& host, DiskId disk) {
   }
 }
 
+void AttachmentFeed::repeat_attachment(DiskId disk) {
+  if (const pb::DiskRecord* record = catalog_.find_disk(disk)) {
+    mark_changed(record->host(), disk);
+  }
+}
+
 void AttachmentFeed::begin_detachment(DiskId disk, const std::vector<std::string>& hosts) {
   for (const std::string& host : hosts) {
     detaching_exports_.emplace(disk, host);
@@ -132,9 +143,7 @@ void AttachmentFeed::end_release(DiskId disk) {
   }
   release_deadlines_.erase({state->release_deadline, disk});
   state->releasing_host.clear();
-  if (const pb::DiskRecord* record = catalog_.find_disk(disk)) {
-    mark_changed(record->host(), disk);
-  }
+  repeat_attachment(disk);
   waiter_timer_.start_soon();
 }
 
@@ -187,10 +196,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   }
   attachment.set_token(compute_attachment_token(secret_, disk.id(), disk.attach_epoch(), host));
   const DiskState* state = find_value(states_, disk.id());
-  if (state != nullptr && !state->unrecorded_writes.empty() &&
-      update.ByteSizeLong() < kMaxFrameBodyBytes / 2) {
-    attachment.set_predecessor_writes(state->unrecorded_writes);
-  }
+  released_writes_.send_batches(disk, /*repeats_sent=*/update.is_complete());
   attachment.set_is_previous_epoch_unused(state != nullptr &&
                                           state->unused_attach_epoch == disk.attach_epoch() - 1);
   if ((state != nullptr ? state->released_attach_epoch : 0) == get_previous_attach_epoch(disk)) {
@@ -247,9 +253,7 @@ void AttachmentFeed::handle_report(const std::string& host,
     state_problems_[host] = report.state_problem().substr(0, kMaxProblemBytes);
   }
   for (const pb::AttachmentStatus& status : report.statuses()) {
-    if (const size_t write_bytes = status.unrecorded_writes().size();
-        write_bytes <= kMaxUnrecordedWriteBytes &&
-        status.ByteSizeLong() - write_bytes <= kMaxStatusBytes) {
+    if (status.ByteSizeLong() <= kMaxStatusBytes) {
       handle_status(host, status);
     }
   }
@@ -267,11 +271,6 @@ void AttachmentFeed::handle_status(const std::string& host, const pb::Attachment
   // Only the previous owner can vouch for the previous attach epoch, and it never reopens that one.
   const uint32_t previous_epoch = get_former_owner_epoch(*disk);
   if (has_no_session && host == disk->previous_host() && status.attach_epoch() >= previous_epoch) {
-    if (!status.unrecorded_writes().empty() &&
-        std::exchange(state.written_attach_epoch, previous_epoch) != previous_epoch) {
-      state.unrecorded_writes = status.unrecorded_writes();
-      mark_changed(disk->host(), disk->id());
-    }
     if (status.released_attach_epoch() == previous_epoch) {
       state.limiter_state = status.limiter_state();
       // A release after the timeout still shortens the new owner's wait.
@@ -288,14 +287,9 @@ void AttachmentFeed::handle_status(const std::string& host, const pb::Attachment
   if (host == disk->host() && status.state() == pb::AttachmentStatus::SERVING &&
       status.attach_epoch() == disk->attach_epoch()) {
     state.limiter_state = {};
-    if (const auto* changed = find_value(changed_disks_, host);
-        changed == nullptr || !changed->contains(disk->id())) {
-      std::string().swap(state.unrecorded_writes);
-    }
   }
   if (is_exported_by(*disk, host) && status.state() != pb::AttachmentStatus::RELEASED) {
     state.statuses[host] = status;
-    state.statuses[host].clear_unrecorded_writes();
     update_unserved_disks(*disk);
   }
 }

@@ -6,6 +6,7 @@
 
 #include "manager/catalog/catalog.h"
 #include "manager/peers/peer_table.h"
+#include "manager/peers/released_write_table.h"
 #include "manager/pool/upgrade_control.h"
 
 namespace flowdisk {
@@ -13,13 +14,15 @@ namespace flowdisk {
 class AttachmentFeed {
  public:
   AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers, const UpgradeControl& upgrade,
-                 std::string secret);
+                 ReleasedWriteTable& released_writes, std::string secret);
 
   /// Sends the host its attachments, and from then on their changes.
   void handle_host_connected(const std::string& host);
   void handle_host_disconnected(const std::string& host);
   /// Ignores statuses of disks that are not, and were not last, attached to `host`.
   void handle_report(const std::string& host, const pb::AttachmentStatusReport& report);
+  /// Sends the attachment to the disk's owner again, after the released writes that it lacks.
+  void repeat_attachment(DiskId disk);
 
   /// Sends `pb::Attachment::is_detaching` to `hosts` before this call returns. Calls may overlap,
   /// and each needs its `end_detachment`.
@@ -67,9 +70,6 @@ class AttachmentFeed {
     std::optional<uint32_t> unused_attach_epoch;
     uint32_t released_attach_epoch = 0;
     std::string limiter_state;
-    /// Of the owner under `written_attach_epoch`, until the next one serves the disk.
-    std::string unrecorded_writes;
-    uint32_t written_attach_epoch = 0;
   };
   struct Waiter {
     Callback<bool()> condition;
@@ -93,6 +93,7 @@ class AttachmentFeed {
   const Catalog& catalog_;
   PeerTable& peers_;
   const UpgradeControl& upgrade_;
+  ReleasedWriteTable& released_writes_;
   const std::string secret_;
   absl::flat_hash_map<DiskId, DiskState> states_;
   /// The attached disks that their owner does not serve.

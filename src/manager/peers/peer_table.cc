@@ -82,8 +82,17 @@ void PeerTable::send_to_peer(Role role, std::string_view name, const pb::Control
   }
 }
 
+void PeerTable::send_bulk_to_host(std::string_view name, const pb::ControlMessage& message) {
+  if (Peer* peer = find_value(peers_.at(Role::kHost), name)) {
+    send(*peer, message);
+    peer->bulk_bytes = std::min(peer->bulk_bytes + message.ByteSizeLong(), kMaxBulkBytes);
+  }
+}
+
 void PeerTable::send(Peer& peer, const pb::ControlMessage& message) {
-  peer.is_overflowed |= peer.channel->get_queued_bytes() > kMaxQueuedBytes;
+  const size_t queued_bytes = peer.channel->get_queued_bytes();
+  peer.bulk_bytes = std::min(peer.bulk_bytes, queued_bytes);
+  peer.is_overflowed |= queued_bytes - peer.bulk_bytes > kMaxQueuedBytes;
   if (!peer.is_overflowed) {
     peer.channel->send(MessageType::kControl, message);
     peer.send_time = loop_.now();

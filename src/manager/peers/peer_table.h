@@ -14,6 +14,8 @@ void log_replaced_connection(std::string_view name);
 
 class PeerTable {
  public:
+  static constexpr size_t kMaxBulkBytes = 64 * kMiB;
+
   struct Callbacks {
     Callback<void(const Identity&)> on_connected;
     /// Also runs, before `on_connected`, when a connection replaces an older one.
@@ -36,12 +38,16 @@ class PeerTable {
   void send_to_host(std::string_view name, const pb::ControlMessage& message) {
     send_to_peer(Role::kHost, name, message);
   }
+  /// `message` does not count toward the queue's limit, up to `kMaxBulkBytes` in the queue.
+  void send_bulk_to_host(std::string_view name, const pb::ControlMessage& message);
 
  private:
   struct Peer {
     std::unique_ptr<Channel> channel;
     std::optional<pb::NodeReport> node_report;
     Time send_time;
+    /// An upper bound on the part of the send queue that is from `send_bulk_to_host`.
+    size_t bulk_bytes = 0;
     bool is_overflowed = false;
     int silent_tick_count = 0;
   };

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <cstring>
-
 namespace flowdisk {
 namespace {
 
@@ -113,15 +111,36 @@ TEST_F(ReplayLogTest, LeavesOnlyTheUnrecordedWritesInItsMemory) {
   EXPECT_EQ(writes[0].record.sequence, 2);
 }
 
+TEST_F(ReplayLogTest, AWriteIsAtRiskOnlyWithoutAReachableContinuousCopy) {
+  add_write(1, 0);
+  add_write(2, 1);
+  for (pb::ServerEntry& server : *map.mutable_servers()) {
+    server.set_is_up(true);
+  }
+  EXPECT_THAT(log.list_at_risk_records(&map, [](ServerId) { return false; }), IsEmpty());
+  EXPECT_THAT(log.list_at_risk_records(&map, [](ServerId id) { return id == 0; }), IsEmpty());
+  EXPECT_THAT(log.list_at_risk_records(&map, [](ServerId) { return true; }), SizeIs(1));
+  restart_server(0);
+  restart_server(1);
+  const std::vector<LoggedWrite> replayed = log.take_suspect_writes(map, kDisk);
+  EXPECT_THAT(log.list_at_risk_records(&map, [](ServerId) { return false; }), SizeIs(1));
+}
+
+TEST_F(ReplayLogTest, ARepeatedImportAddsNoEntry) {
+  add_write(1, 0);
+  const std::vector<ReplayRecord> records = log.list_records([](DiskId) { return true; });
+  log.import_records(records);
+  log.import_records(records);
+  EXPECT_THAT(log.take_suspect_writes(map, kDisk), SizeIs(1));
+}
+
 TEST_F(ReplayLogTest, ImportsOnlyValidWritesOfTheDiskAndPool) {
   add_write(1, 0);
-  const std::string valid = log.export_writes(kDisk);
   const auto count_imports = [&](auto edit) {
-    ReplayRecord record;
-    std::memcpy(&record, valid.data(), sizeof(record));
+    ReplayRecord record = log.list_records([](DiskId) { return true; }).at(0);
     edit(record);
     ReplayLog successor;
-    successor.import_writes(kDisk, 1, {reinterpret_cast<const char*>(&record), sizeof(record)});
+    successor.import_writes(kDisk, 1, encode_records({&record, 1}));
     return successor.take_suspect_writes(map, kDisk).size();
   };
   EXPECT_EQ(count_imports([](ReplayRecord&) {}), 1);

@@ -113,15 +113,18 @@ void ServerNode::destroy_role() {
 void HostNode::crash(CrashKind kind) {
   Node::crash(kind);
   if (kind == CrashKind::kPowerLoss) {
-    replay_memory_.clear();
+    delete_replay_file();
   }
 }
 
 void HostNode::start_role(SimProcess& process, Network& network, MetadataStore& /*metadata*/) {
   open_state_file_ = state_file.open(process);
-  config.replay_memory = [this](size_t min_bytes) {
-    replay_memory_.resize(std::max(replay_memory_.size(), min_bytes));
-    return std::span(replay_memory_);
+  config.replay_memory = [this, mapped_file = replay_file_](size_t min_bytes) mutable {
+    mapped_file = replay_file_;
+    if (!is_socket_directory_full) {
+      mapped_file->resize(std::max(mapped_file->size(), min_bytes));
+    }
+    return std::span(*mapped_file);
   };
   config.guest_links.load_write_access = [this](const auto& path) { return writer_files_[path]; };
   config.guest_links.store_write_access = [this](const auto& path, const auto& contents) {

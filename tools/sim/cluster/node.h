@@ -124,14 +124,19 @@ class HostNode final : public RoleNode<HostAgent, HostConfig> {
 
   void crash(CrashKind kind = CrashKind::kProcessExit) override;
 
+  /// Unlinks the file of the replay log. A running agent keeps its mapping.
+  void delete_replay_file() { replay_file_ = std::make_shared<std::vector<std::byte>>(); }
+
   SimFile state_file;
+  /// The file of the replay log cannot grow.
+  bool is_socket_directory_full = false;
 
  private:
   void start_role(SimProcess& process, Network& network, MetadataStore& metadata) override;
   void destroy_role() override;
 
   std::unique_ptr<StateFile> open_state_file_;
-  std::vector<std::byte> replay_memory_;
+  std::shared_ptr<std::vector<std::byte>> replay_file_ = std::make_shared<std::vector<std::byte>>();
   /// By socket path. See `GuestLinks`.
   std::map<std::string, std::string> writer_files_;
 };

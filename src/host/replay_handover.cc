@@ -1,0 +1,182 @@
+#include "host/replay_handover.h"
+
+#include <algorithm>
+
+#include "base/checksum.h"
+#include "protocol/lease.h"
+#include "protocol/write_replay.h"
+#include "replication/replay_log.h"
+
+namespace flowdisk::host {
+namespace {
+
+/// That of the servers' records, so a server that answers at the second tick has recorded a write.
+constexpr Duration kTickInterval = 250ms;
+// The last writes of a draining owner must reach its successor during the wait for the leases.
+static_assert(4 * kTickInterval <= kReadLeaseWait);
+
+}  // namespace
+
+ReplayHandover::ReplayHandover(HostContext& context)
+    : context_(context), log_(context.pool.get_replay_log()) {
+  if (log_ != nullptr) {
+    tick_timer_.start_after(kTickInterval);
+  }
+}
+
+void ReplayHandover::restore_writes(const pb::HostState& state) {
+  if (log_ != nullptr) {
+    at_risk_writes_ = state.at_risk_writes();
+    // The mapped file may have a later entry of a write, which has precedence.
+    std::vector<ReplayRecord> records = log_->list_records([](DiskId) { return true; });
+    std::ranges::copy(decode_records(at_risk_writes_), std::back_inserter(records));
+    log_->import_records(records);
+  }
+}
+
+void ReplayHandover::handle_attachment(const pb::Attachment& attachment) {
+  const Attachment next{attachment.attach_epoch(), attachment.is_standby()};
+  if (std::exchange(attachments_[attachment.disk()], next) == next) {
+    return;
+  }
+  reports_.erase(attachment.disk());
+  if (next.is_standby) {
+    reports_[attachment.disk()];
+  }
+}
+
+void ReplayHandover::handle_release(DiskId disk) {
+  attachments_.erase(disk);
+  reports_[disk];
+}
+
+void ReplayHandover::handle_manager_connected() {
+  if (log_ == nullptr) {
+    return;
+  }
+  for (auto& [disk, report] : reports_) {
+    report = {};
+  }
+  const auto is_released = [this](DiskId disk) { return !attachments_.contains(disk); };
+  for (const ReplayRecord& record : log_->list_records(is_released)) {
+    reports_[record.disk];
+  }
+  report_writes();
+}
+
+std::vector<ReplayRecord> ReplayHandover::list_at_risk_records() {
+  const pb::ClusterMap* map = context_.pool.get_map();
+  return log_->list_at_risk_records(map, [&](ServerId server) {
+    const ServerState& state = context_.pool.get_server_state(server);
+    return state.route == RouteKind::kNone || state.is_unresponsive ||
+           !map->servers(static_cast<int>(server)).is_up();
+  });
+}
+
+void ReplayHandover::report_writes() {
+  if (log_ == nullptr || reports_.empty() || !context_.manager.is_connected()) {
+    return;
+  }
+  absl::flat_hash_set<DiskId> at_risk_disks;
+  for (const ReplayRecord& record : list_at_risk_records()) {
+    at_risk_disks.insert(record.disk);
+  }
+  absl::btree_map<DiskId, std::vector<ReplayRecord>> disk_records;
+  for (const ReplayRecord& record :
+       log_->list_records([this](DiskId disk) { return reports_.contains(disk); })) {
+    disk_records[record.disk].push_back(record);
+  }
+  absl::erase_if(reports_, [&](const auto& entry) {
+    return !attachments_.contains(entry.first) && !disk_records.contains(entry.first);
+  });
+  for (auto& [disk, records] : disk_records) {
+    report_disk(disk, std::move(records), at_risk_disks.contains(disk));
+  }
+}
+
+void ReplayHandover::report_disk(DiskId disk, std::vector<ReplayRecord> records, bool is_at_risk) {
+  Report& report = reports_.at(disk);
+  if (is_at_risk && !std::exchange(report.is_at_risk, true)) {
+    // The manager has these batches only in memory.
+    absl::erase_if(report.batch_ids, [&](const auto& entry) {
+      return !report.acknowledged_ids.contains(entry.second);
+    });
+  }
+  absl::flat_hash_set<ReplayRecordKey> acknowledged_keys;
+  std::erase_if(records, [&](const ReplayRecord& record) {
+    const auto entry = report.batch_ids.find(record.get_key());
+    if (entry != report.batch_ids.end() && report.acknowledged_ids.contains(entry->second)) {
+      acknowledged_keys.insert(entry->first);
+    }
+    return entry != report.batch_ids.end();
+  });
+  // A draining session still needs them for its reads.
+  if (!acknowledged_keys.empty() && !attachments_.contains(disk)) {
+    log_->erase_records(acknowledged_keys);
+  }
+  // A repeated report then has the same batch ids.
+  std::ranges::sort(records, {}, &ReplayRecord::get_key);
+  constexpr size_t kMaxRecordCount = kMaxReleasedBatchBytes / sizeof(ReplayRecord);
+  for (size_t index = 0; index < records.size(); index += kMaxRecordCount) {
+    const auto part =
+        std::span(records).subspan(index, std::min(kMaxRecordCount, records.size() - index));
+    pb::ControlMessage message;
+    pb::ReleasedWrites& batch = *message.mutable_released_writes();
+    batch.set_disk(disk);
+    batch.set_batch_id(compute_crc32c(std::as_bytes(part)));
+    batch.set_records(std::string(encode_records(part)));
+    batch.set_is_at_risk(report.is_at_risk);
+    context_.manager.send_bulk(message);
+    for (const ReplayRecord& record : part) {
+      report.batch_ids[record.get_key()] = batch.batch_id();
+    }
+  }
+}
+
+void ReplayHandover::handle_acknowledgement(
+    const pb::ReleasedWritesAcknowledgement& acknowledgement) {
+  if (const auto entry = reports_.find(acknowledgement.disk()); entry != reports_.end()) {
+    entry->second.acknowledged_ids.insert(acknowledgement.batch_id());
+  }
+}
+
+void ReplayHandover::import_batch(const pb::ReleasedWrites& batch) {
+  if (log_ == nullptr) {
+    return;
+  }
+  log_->import_writes(batch.disk(), batch.attach_epoch(), batch.records());
+  // The attachment follows. An earlier acknowledgement must not remove these writes before that.
+  reports_.erase(batch.disk());
+  // A predecessor that could not drain reports while the session waits for its leases.
+  context_.pool.start_replays();
+  pb::ReleasedWritesAcknowledgement& acknowledgement =
+      *unsent_acknowledgements_.emplace_back().mutable_released_writes_acknowledgement();
+  acknowledgement.set_disk(batch.disk());
+  acknowledgement.set_batch_id(batch.batch_id());
+}
+
+void ReplayHandover::handle_tick() {
+  tick_timer_.start_after(kTickInterval);
+  log_->restore_persistent_copy();
+  // An idle host would need seconds to notice that these servers have lost their power.
+  for (const ServerId server : log_->take_recent_servers()) {
+    context_.pool.probe_server(server);
+  }
+  report_writes();
+  const std::vector<ReplayRecord> records = list_at_risk_records();
+  if (encode_records(records) == at_risk_writes_ && unsent_acknowledgements_.empty()) {
+    return;
+  }
+  at_risk_writes_ = encode_records(records);
+  context_.store.save_state(
+      [this, messages = std::exchange(unsent_acknowledgements_, {})](bool is_durable) {
+        // Otherwise the manager keeps the batches, and repeats them on the next connection.
+        if (is_durable) {
+          for (const pb::ControlMessage& message : messages) {
+            context_.manager.send(message);
+          }
+        }
+      });
+}
+
+}  // namespace flowdisk::host

@@ -1,0 +1,62 @@
+// Keeps the replay log available beyond this process and beyond a disk's attachment. The writes of
+// a released disk go to the manager. The writes that are at risk, because their servers have
+// failed, also go to the state file. See journal/STALE-22-replay-log-ends-with-leader.md.
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "host/host_context.h"
+#include "replication/replay_record.h"
+
+namespace flowdisk::host {
+
+class ReplayHandover {
+ public:
+  explicit ReplayHandover(HostContext& context);
+
+  void restore_writes(const pb::HostState& state);
+  void store_writes(pb::HostState& state) const { state.set_at_risk_writes(at_risk_writes_); }
+
+  /// Precedes the use of each new or changed attachment.
+  void handle_attachment(const pb::Attachment& attachment);
+  /// Follows the end of the export and the session of `disk`.
+  void handle_release(DiskId disk);
+  void handle_manager_connected();
+  /// Sends the manager those writes of the released and standby disks that it lacks.
+  void report_writes();
+  void handle_acknowledgement(const pb::ReleasedWritesAcknowledgement& acknowledgement);
+  /// Takes over writes of a disk's former owner.
+  void import_batch(const pb::ReleasedWrites& batch);
+
+ private:
+  /// What the current connection to the manager has carried of one disk's writes.
+  struct Report {
+    absl::flat_hash_map<ReplayRecordKey, uint32_t> batch_ids;
+    absl::flat_hash_set<uint32_t> acknowledged_ids;
+    bool is_at_risk = false;
+  };
+  struct Attachment {
+    uint32_t attach_epoch = 0;
+    bool is_standby = false;
+
+    bool operator==(const Attachment&) const = default;
+  };
+
+  std::vector<ReplayRecord> list_at_risk_records();
+  void report_disk(DiskId disk, std::vector<ReplayRecord> records, bool is_at_risk);
+  void handle_tick();
+
+  HostContext& context_;
+  ReplayLog* const log_;
+  absl::btree_map<DiskId, Attachment> attachments_;
+  /// Includes each disk that has logged writes and that this host does not own.
+  absl::btree_map<DiskId, Report> reports_;
+  /// Of the imported batches. Sent once the state file has those that are not replayed yet.
+  std::vector<pb::ControlMessage> unsent_acknowledgements_;
+  std::string at_risk_writes_;
+  Timer tick_timer_{context_.loop, [this] { handle_tick(); }};
+};
+
+}  // namespace flowdisk::host

@@ -1,0 +1,194 @@
+#include "manager/peers/released_write_table.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "manager/catalog/catalog_keys.h"
+#include "protocol/write_replay.h"
+
+namespace flowdisk {
+namespace {
+
+/// A host's whole log of 16 MiB, before and after it is at risk, and a margin.
+constexpr size_t kMaxHostBytes = 40 * kMiB;
+static_assert(kMaxHostBytes < PeerTable::kMaxBulkBytes);
+/// An eighth of etcd's default quota. A further batch stays in memory and with its source.
+constexpr size_t kMaxAtRiskBytes = 256 * kMiB;
+/// Makes both limits bound the number of batches too.
+constexpr size_t kMinBatchBytes = 16 * kKiB;
+constexpr Duration kPurgeInterval = 60s;
+
+size_t get_charged_bytes(const pb::ReleasedWrites& message) {
+  return std::max(message.records().size(), kMinBatchBytes);
+}
+
+}  // namespace
+
+ReleasedWriteTable::ReleasedWriteTable(EventLoop& loop, Leadership& leadership,
+                                       const Catalog& catalog, PeerTable& peers,
+                                       std::vector<pb::ReleasedWrites> stored_batches)
+    : loop_(loop), leadership_(leadership), catalog_(catalog), peers_(peers) {
+  for (pb::ReleasedWrites& message : stored_batches) {
+    insert_batch(std::move(message), /*is_stored=*/true);
+  }
+}
+
+const pb::DiskRecord* ReleasedWriteTable::find_disk(DiskId id) const {
+  const pb::DiskRecord* disk = catalog_.find_disk(id);
+  return disk != nullptr ? disk : find_value(catalog_.get_deleted_disks(), format_disk_id(id));
+}
+
+Result<> ReleasedWriteTable::add_batch(const std::string& host, const pb::ReleasedWrites& message) {
+  if (message.ByteSizeLong() > kMaxReleasedBatchBytes + kKiB) {
+    return make_error(ErrorCode::kCorrupt, "its batch of released writes exceeds {} bytes",
+                      kMaxReleasedBatchBytes);
+  }
+  const Key key{message.disk(), message.batch_id()};
+  const pb::DiskRecord* disk = find_disk(message.disk());
+  if (disk == nullptr ||
+      (host != disk->previous_host() && host != disk->standby_host() && host != disk->host())) {
+    send_acknowledgement(host, key);
+    return {};
+  }
+  pb::ReleasedWrites added = message;
+  added.set_source_host(host);
+  if (const auto entry = batches_.find(key); entry != batches_.end()) {
+    if (entry->second.is_stored) {
+      release_source(entry->second);
+    }
+    if (entry->second.message.is_at_risk() || !message.is_at_risk()) {
+      return {};
+    }
+    erase_batch(entry);
+  }
+  const size_t bytes = get_charged_bytes(message);
+  if (!reserve_bytes(host, bytes)) {
+    spdlog::warn("ignoring released writes of disk {}: those of host {} exceed {} bytes",
+                 disk->name(), host, kMaxHostBytes);
+    return {};
+  }
+  if (added.is_at_risk() && at_risk_bytes_ + bytes > kMaxAtRiskBytes) {
+    spdlog::warn("not storing released writes of disk {}: those of all disks exceed {} bytes",
+                 disk->name(), kMaxAtRiskBytes);
+    added.clear_is_at_risk();
+  }
+  insert_batch(std::move(added), /*is_stored=*/false);
+  return {};
+}
+
+bool ReleasedWriteTable::reserve_bytes(const std::string& host, size_t bytes) {
+  const auto get_eviction_time = [&](const BatchMap::value_type& entry) {
+    const pb::ReleasedWrites& message = entry.second.message;
+    return message.source_host() == host && !message.is_at_risk() ? entry.second.arrival_time
+                                                                  : Time::max();
+  };
+  while (host_bytes_[host] + bytes > kMaxHostBytes) {
+    const auto oldest = std::ranges::min_element(batches_, {}, get_eviction_time);
+    if (get_eviction_time(*oldest) == Time::max()) {
+      return false;
+    }
+    erase_batch(oldest);
+  }
+  return true;
+}
+
+void ReleasedWriteTable::insert_batch(pb::ReleasedWrites message, bool is_stored) {
+  const Key key{message.disk(), message.batch_id()};
+  message.clear_attach_epoch();
+  host_bytes_[message.source_host()] += get_charged_bytes(message);
+  at_risk_bytes_ += message.is_at_risk() ? get_charged_bytes(message) : 0;
+  if (message.is_at_risk() && !is_stored) {
+    dirty_keys_.insert(key);
+    commit_timer_.start_soon();
+  }
+  batches_[key] = {std::move(message), loop_.now(), is_stored};
+  purge_timer_.start_no_later_than(loop_.now() + kPurgeInterval);
+}
+
+ReleasedWriteTable::BatchMap::iterator ReleasedWriteTable::erase_batch(BatchMap::iterator entry) {
+  const pb::ReleasedWrites& message = entry->second.message;
+  host_bytes_[message.source_host()] -= get_charged_bytes(message);
+  if (message.is_at_risk()) {
+    at_risk_bytes_ -= get_charged_bytes(message);
+    dirty_keys_.insert(entry->first);
+    commit_timer_.start_soon();
+  }
+  return batches_.erase(entry);
+}
+
+void ReleasedWriteTable::erase_purged_disks() {
+  for (auto entry = batches_.begin(); entry != batches_.end();) {
+    entry = find_disk(entry->first.first) == nullptr ? erase_batch(entry) : std::next(entry);
+  }
+  if (!batches_.empty()) {
+    purge_timer_.start_after(kPurgeInterval);
+  }
+}
+
+void ReleasedWriteTable::send_batches(const pb::DiskRecord& disk, bool repeats_sent) {
+  for (auto entry = batches_.lower_bound({disk.id(), 0});
+       entry != batches_.end() && entry->first.first == disk.id(); ++entry) {
+    pb::ReleasedWrites& batch = entry->second.message;
+    if (repeats_sent || batch.attach_epoch() != disk.attach_epoch()) {
+      batch.set_attach_epoch(disk.attach_epoch());
+      pb::ControlMessage message;
+      *message.mutable_released_writes() = batch;
+      peers_.send_bulk_to_host(disk.host(), message);
+    }
+  }
+}
+
+void ReleasedWriteTable::handle_acknowledgement(
+    const std::string& host, const pb::ReleasedWritesAcknowledgement& acknowledgement) {
+  const pb::DiskRecord* disk = catalog_.find_disk(acknowledgement.disk());
+  const auto entry = batches_.find({acknowledgement.disk(), acknowledgement.batch_id()});
+  if (disk != nullptr && entry != batches_.end() && host == disk->host() &&
+      entry->second.message.attach_epoch() == disk->attach_epoch()) {
+    release_source(entry->second);
+    erase_batch(entry);
+  }
+}
+
+void ReleasedWriteTable::send_acknowledgement(const std::string& host, Key key) {
+  pb::ControlMessage message;
+  message.mutable_released_writes_acknowledgement()->set_disk(key.first);
+  message.mutable_released_writes_acknowledgement()->set_batch_id(key.second);
+  peers_.send_to_host(host, message);
+}
+
+void ReleasedWriteTable::release_source(const Batch& batch) {
+  const pb::ReleasedWrites& message = batch.message;
+  const pb::DiskRecord* disk = catalog_.find_disk(message.disk());
+  if (disk == nullptr || disk->host() != message.source_host()) {
+    send_acknowledgement(message.source_host(), {message.disk(), message.batch_id()});
+  }
+}
+
+void ReleasedWriteTable::commit_next_batch() {
+  if (is_committing_ || dirty_keys_.empty()) {
+    return;
+  }
+  const Key key = dirty_keys_.extract(dirty_keys_.begin()).value();
+  std::optional<std::string> value;
+  if (const auto entry = batches_.find(key);
+      entry != batches_.end() && entry->second.message.is_at_risk()) {
+    value = entry->second.message.SerializeAsString();
+  }
+  is_committing_ = true;
+  leadership_.commit({.mutations = {{fmt::format("{}{}/{:08x}", kReleasedWritePrefix,
+                                                 format_disk_id(key.first), key.second),
+                                     std::move(value)}}},
+                     lifetime_.guard([this, key](const Result<int64_t>&) {
+                       is_committing_ = false;
+                       commit_timer_.start_soon();
+                       if (const auto entry = batches_.find(key);
+                           entry != batches_.end() && entry->second.message.is_at_risk() &&
+                           !dirty_keys_.contains(key)) {
+                         entry->second.is_stored = true;
+                         release_source(entry->second);
+                       }
+                     }));
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,65 @@
+// Holds the replay log of a disk from its release until the next owner has acknowledged it. A batch
+// that is at risk is stored in etcd. The former owner keeps the others, and repeats them to each
+// leader. See journal/STALE-22-replay-log-ends-with-leader.md.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "manager/leadership.h"
+#include "manager/peers/peer_table.h"
+
+namespace flowdisk {
+
+class ReleasedWriteTable {
+ public:
+  ReleasedWriteTable(EventLoop& loop, Leadership& leadership, const Catalog& catalog,
+                     PeerTable& peers, std::vector<pb::ReleasedWrites> stored_batches);
+
+  /// Fails if `message` is malformed.
+  Result<> add_batch(const std::string& host, const pb::ReleasedWrites& message);
+  /// Sends the disk's batches to its owner, once in each attach epoch unless `repeats_sent`.
+  void send_batches(const pb::DiskRecord& disk, bool repeats_sent);
+  void handle_acknowledgement(const std::string& host,
+                              const pb::ReleasedWritesAcknowledgement& acknowledgement);
+
+ private:
+  /// The disk and the batch id.
+  using Key = std::pair<DiskId, uint32_t>;
+  struct Batch {
+    /// Its `attach_epoch` is that of the latest receiver.
+    pb::ReleasedWrites message;
+    Time arrival_time;
+    bool is_stored = false;
+  };
+  using BatchMap = std::map<Key, Batch>;
+
+  /// Includes the deleted disks, because they can be recovered.
+  const pb::DiskRecord* find_disk(DiskId id) const;
+  /// Evicts batches of `host` that are not at risk until `bytes` fit. Returns false if it cannot.
+  bool reserve_bytes(const std::string& host, size_t bytes);
+  void insert_batch(pb::ReleasedWrites message, bool is_stored);
+  BatchMap::iterator erase_batch(BatchMap::iterator entry);
+  void erase_purged_disks();
+  void send_acknowledgement(const std::string& host, Key key);
+  /// Tells the source of `batch` that it may forget it, unless that host owns the disk again.
+  void release_source(const Batch& batch);
+  void commit_next_batch();
+
+  EventLoop& loop_;
+  Leadership& leadership_;
+  const Catalog& catalog_;
+  PeerTable& peers_;
+  BatchMap batches_;
+  /// By source host.
+  NameMap<size_t> host_bytes_;
+  size_t at_risk_bytes_ = 0;
+  /// Each is to be put into etcd if it is in `batches_` and at risk, and otherwise to be deleted.
+  std::set<Key> dirty_keys_;
+  bool is_committing_ = false;
+  Timer commit_timer_{loop_, [this] { commit_next_batch(); }};
+  Timer purge_timer_{loop_, [this] { erase_purged_disks(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

@@ -135,6 +135,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-19: The host that got the acknowledgement read older data after a rollback](STALE-19-host-replays-recent-writes.md)
 - [STALE-20: After a loss that 0.2.0 accepted, an old copy replaced acknowledged zeros](STALE-20-old-copy-after-unrecorded-loss.md)
 - [STALE-21: The replay log ended with the agent or the attachment](STALE-21-replay-log-ends-with-agent.md)
+- [STALE-22: The replay log ended with the leading manager, and in four other ways](STALE-22-replay-log-ends-with-leader.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair

@@ -28,18 +28,8 @@ Only the chosen ones were built.
 - After a restart or a handover, the first read of each recently written group waits for one more round trip. The manager keeps a detached disk's last writes in memory until its next attachment.
 - No CPU time was measured.
 
-## STALE-22 (open): a new leader lacks the writes of a detached disk
+## What remains
 
-- **Test:** `ReplayHandover.SurvivesALeaderChangeWhileTheDiskIsDetached` is the expected failure. It restarts the leader between the detachment and the attachment to another host,
-  whose read then returns the previous write. The former owner is up throughout. `FollowsADetachment`, which keeps the leader, passes.
-- **Cause (from reading):** `AttachmentFeed` has the only copy of the released writes, in memory.
-- **Fix (not tried):** store them in etcd with the detachment, or let the former owner repeat them to each leader until they are recorded.
-- The known issue also names three cases without a test: the fenced source and the limit of 16,384 writes below, and a socket directory that is deleted or full.
-
-## What remains (from reading)
-
-- The manager keeps the writes in memory only. The former owner repeats them to a new leader while it stands by, but after a detachment only if the leader asks it again.
-- A source that cannot drain is fenced, and reports its writes afterwards. They race with the 2.2 s for which its successor waits for the leases.
-- A disk with over 16,384 unrecorded writes passes on only the newest.
+- The manager kept the writes in memory only, and only the newest 16,384. That and two more gaps became [STALE-22](STALE-22-replay-log-ends-with-leader.md), which replaced the transfer in the release.
 - A pool that is not finalized has no replays, like 0.2.1.
 - The random runs still excuse every change of owner, because their record does not tell a release from a forced move.

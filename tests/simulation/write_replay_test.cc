@@ -10,7 +10,6 @@
 #include "protocol/channel.h"
 #include "protocol/session_codec.h"
 #include "server/requests/extent_merge.h"
-#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {

@@ -1,0 +1,85 @@
+// What the manager accepts of a host's replay log, and for how long it keeps that.
+#include <gmock/gmock.h>
+
+#include "manager/catalog/catalog_keys.h"
+#include "protocol/manager_link.h"
+#include "protocol/write_replay.h"
+#include "simulation/single_group_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+/// The disk was detached from host 0, and no agent runs.
+class ReleasedWriteTableTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.get_network().heal_all();
+    cluster.disk.get_client().close();
+    cluster.run_for(3s);
+    ASSERT_EQ(cluster.call_api("POST", "/v1/disks/disk-0/detach").status, 200);
+    for (HostNode* host : cluster.get_hosts()) {
+      host->crash();
+    }
+  }
+
+  /// Sends batches that are at risk, and returns how many the manager has acknowledged.
+  size_t send_batches(const std::string& host_name, uint32_t batch_count,
+                      size_t record_bytes = kMaxReleasedBatchBytes) {
+    SimProcess process(cluster.get_simulation(), "raw-host");
+    const auto network = cluster.get_network().attach(process, {Role::kHost, host_name});
+    size_t acknowledged_count = 0;
+    const auto link = create_manager_link(
+        process, *network, cluster.get_host(0).config.managers,
+        {.on_message = [&](const pb::ControlMessage& message) {
+          acknowledged_count += message.has_released_writes_acknowledgement() ? 1 : 0;
+        }});
+    EXPECT_TRUE(cluster.wait_until([&] { return link->is_connected(); }));
+    pb::ControlMessage message;
+    pb::ReleasedWrites& batch = *message.mutable_released_writes();
+    batch.set_disk(cluster.disk.get_id());
+    batch.set_records(std::string(record_bytes, '\0'));
+    batch.set_is_at_risk(true);
+    for (uint32_t id = 0; id < batch_count; ++id) {
+      batch.set_batch_id(id);
+      link->send_bulk(message);
+    }
+    cluster.run_for(10s);
+    return acknowledged_count;
+  }
+
+  size_t count_stored_batches() {
+    const std::string prefix(kReleasedWritePrefix);
+    return cluster.get_metadata().read_now({prefix, prefix + '~'}).size();
+  }
+
+  SingleGroupCluster cluster;
+};
+
+TEST_F(ReleasedWriteTableTest, StoresNoBatchOfAnotherHostOrOfAnInvalidSize) {
+  EXPECT_EQ(send_batches("host-1", 1), 1);
+  EXPECT_EQ(send_batches("host-0", 1, 2 * kMaxReleasedBatchBytes), 0);
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(ReleasedWriteTableTest, LimitsTheBytesOfOneHostAcrossLeaders) {
+  constexpr size_t kMaxBatchCount = 40 * kMiB / kMaxReleasedBatchBytes;
+  EXPECT_EQ(send_batches("host-0", kMaxBatchCount + 1), kMaxBatchCount);
+  cluster.find_leader()->restart();
+  cluster.run_for(10s);
+  EXPECT_EQ(send_batches("host-0", kMaxBatchCount + 1), kMaxBatchCount);
+  EXPECT_EQ(count_stored_batches(), kMaxBatchCount);
+}
+
+TEST_F(ReleasedWriteTableTest, KeepsTheBatchesOfADeletedDiskUntilItsPurge) {
+  ASSERT_EQ(send_batches("host-0", 1), 1);
+  ASSERT_LT(cluster.call_api("DELETE", "/v1/disks/disk-0").status, 300);
+  cluster.run_for(70s);
+  EXPECT_EQ(count_stored_batches(), 1);
+  const std::string target = "/v1/deleted-disks/" + format_disk_id(cluster.disk.get_id());
+  ASSERT_LT(cluster.call_api("DELETE", target).status, 300);
+  cluster.run_for(70s);
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

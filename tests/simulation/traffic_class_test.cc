@@ -1,6 +1,7 @@
 // The separate connections for priority and surplus traffic, and their order in the event loop.
 #include <gmock/gmock.h>
 
+#include <map>
 #include <set>
 
 #include "protocol/peer.pb.h"
@@ -122,7 +123,6 @@ class ThrottledSurplus : public testing::Test {
       cluster.add_disk({.host = host, .size_bytes = 2 * kMiB})
           .start_workload({.write_share = 0, .sizes = {{64 * kKiB}}});
     }
-    cluster.run_for(3s);
   }
 
   SimCluster cluster{{.server_count = 2,
@@ -131,6 +131,7 @@ class ThrottledSurplus : public testing::Test {
 };
 
 TEST_F(ThrottledSurplus, CausesFewPingsAndAudits) {
+  cluster.run_for(3s);
   int message_count = 0;
   cluster.get_server(0).frame_filter = [&](const Identity& peer, const Frame& frame) {
     message_count += peer.role == Role::kHost && frame.type == MessageType::kClient;
@@ -142,17 +143,42 @@ TEST_F(ThrottledSurplus, CausesFewPingsAndAudits) {
 }
 
 TEST_F(ThrottledSurplus, IsRedirectedWithinASecondOfAPathFailure) {
-  std::set<std::string> server_names;
+  // The offsets of host 0's unanswered direct requests, by server and request id.
+  std::map<std::pair<std::string, uint64_t>, uint64_t> stalled_offsets;
   for (ServerNode* server : cluster.get_servers()) {
-    server->frame_filter = [&server_names, server](const Identity& peer, const Frame& frame) {
-      if (peer.role == Role::kCoordinator && frame.type == MessageType::kIoRequest) {
-        server_names.insert(server->get_name());
+    server->frame_filter = [&stalled_offsets, server](const Identity& peer, const Frame& frame) {
+      if (frame.type != MessageType::kIoRequest) {
+        return kDeliverFrame;
+      }
+      const IoRequest request = *frame.decode<IoRequest>();
+      if (peer.name == "host-0") {
+        stalled_offsets[{server->get_name(), request.request_id}] = request.offset;
+      } else if (peer.role == Role::kCoordinator) {
+        // A read may move to its other member.
+        const auto entry = std::ranges::find(stalled_offsets, request.offset,
+                                             [](const auto& pair) { return pair.second; });
+        if (entry != stalled_offsets.end()) {
+          stalled_offsets.erase(entry);
+        }
       }
       return kDeliverFrame;
     };
   }
+  cluster.get_host(0).frame_filter = [&stalled_offsets](const Identity& peer, const Frame& frame) {
+    if (frame.type == MessageType::kIoReply && peer.role == Role::kServer) {
+      stalled_offsets.erase({peer.name, frame.decode<IoReply>()->request_id});
+    }
+    return kDeliverFrame;
+  };
+  cluster.run_for(3s);
+  std::set<std::string> server_names;
+  for (const auto& [key, offset] : stalled_offsets) {
+    server_names.insert(key.first);
+  }
+  EXPECT_EQ(server_names.size(), 2);
   cluster.cut_direct_paths(0);
-  EXPECT_TRUE(cluster.wait_until([&] { return server_names.size() == 2; }, 1s));
+  EXPECT_TRUE(cluster.wait_until([&] { return stalled_offsets.empty(); }, 1s));
+  cluster.get_host(0).frame_filter = nullptr;
   for (ServerNode* server : cluster.get_servers()) {
     server->frame_filter = nullptr;
   }

@@ -40,6 +40,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The limiter](limiter.md)
 - [Live migration](live-migration.md)
 - [The load generator and the checker](load-generator.md)
+- [Why 400 hosts on one machine missed their windows](local-fleet.md)
 - [A corrupt write that was never acknowledged](lost-writes-in-doubt.md)
 - [Keeping copies on different machines](machine-separation.md)
 - [The manager's control loop](manager-control-loop.md)
@@ -70,7 +71,9 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [A store with damage in every segment refused its repairs](repairs-in-an-exhausted-log.md)
 - [Where the replication protocol departs from the starting design](replication-protocol.md)
 - [Retained versions, and the damaged last commit](retained-versions.md)
+- [Format 2 for new pools](second-format-for-new-pools.md)
 - [A selfish tenant and one failure](selfish-tenants.md)
+- [Data bytes leave the server's logic thread](server-speed.md)
 - [The simulated Unix socket hid its peer's close](simulated-socket-hid-a-close.md)
 - [What the simulator found](simulator-findings.md)
 - [CPU time and link queues in the simulator](simulator-physics.md)

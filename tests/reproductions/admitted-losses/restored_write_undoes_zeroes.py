@@ -2,15 +2,18 @@
 """After an undetected rollback, the partner's restored writes replace later zeros (B1, B2).
 
 A snapshot of server-0's device is taken, and a client writes while etcd is down, so that no
-position is recorded. The pool crashes, and server-0 returns from the snapshot. The client zeroes
-the disk before server-1 starts.
+position is recorded. The pool loses power, and server-0 returns from the snapshot. The client
+zeroes the disk before server-1 starts.
 
 --case small zeroes each block by itself. --control keeps the current device.
+--keep-replay-log crashes only the processes. The agent then marks the missing writes as lost, and
+reads of them wait for server-1, so the client zeroes without a read.
 """
 
 import os
 import signal
 import subprocess
+import sys
 import time
 
 from local_pool import (
@@ -47,13 +50,15 @@ def main(is_control):
         for offset in OFFSETS:
             handle.pwrite(bytes(BLOCK_BYTES), offset + BLOCK_BYTES)
         handle.shutdown()
-        pool.crash_nodes(pool.get_process_ids())
+        has_replay_log = "--keep-replay-log" in sys.argv
+        (pool.crash_nodes if has_replay_log else pool.simulate_power_loss)(pool.get_process_ids())
         if not is_control:
             snapshot_path.replace(device_path)
 
         pool.control("start", *(name for name in process_ids if name != "server-1"))
         handle = reconnect_nbd(uri)
-        handle.pread(DISK_BYTES, 0)
+        if not has_replay_log:
+            handle.pread(DISK_BYTES, 0)
         if get_option("--case", "large") == "small":
             for offset in OFFSETS:
                 handle.zero(BLOCK_BYTES, offset)

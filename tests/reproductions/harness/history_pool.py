@@ -1,14 +1,17 @@
 """A local flowdisk cluster in a private network namespace, with one group id per node for packet
 filters."""
+import contextlib
 import glob
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
 import threading
 import time
 import tomllib
+from typing import Iterator
 
 
 class SetupError(Exception):
@@ -34,10 +37,12 @@ class LocalPool:
         # `cluster ps` fails between an edit of the cluster file and `config generate`.
         self.config_lock = threading.Lock()
         self.has_clock_offsets = False
+        self.released_nodes: set[str] = set()  # They start with FLOWDISK_RELEASED_PROGRAM.
         os.environ["FLOWDISK_CONFIG"] = directory + "/client.toml"
 
-    def run_command(self, *arguments, check=False, timeout=90, **options):
-        command = ["flowdisk", *map(str, arguments)]
+    def run_command(self, *arguments, check=False, timeout=90, is_released=False, **options):
+        program = os.environ["FLOWDISK_RELEASED_PROGRAM"] if is_released else "flowdisk"
+        command = [program, *map(str, arguments)]
         try:
             result = subprocess.run(
                 command, capture_output=True, text=True, timeout=timeout, **options
@@ -76,7 +81,25 @@ class LocalPool:
                 FAKETIME_FORCE_MONOTONIC_FIX="0",
                 NO_FAKE_STAT="1",
             )
-        return self.control_nodes("start", node, group=self.get_group_id(node), env=environment)
+        return self.control_nodes(
+            "start",
+            node,
+            is_released=node in self.released_nodes,
+            group=self.get_group_id(node),
+            env=environment,
+        )
+
+    @contextlib.contextmanager
+    def suspend_processes(self, nodes: list[str]) -> Iterator[None]:
+        """Like `cluster pause`, but precise enough for pauses of milliseconds."""
+        process_ids = [node["pid"] for node in self.list_nodes() if node["name"] in nodes]
+        for process_id in filter(None, process_ids):
+            os.kill(process_id, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for process_id in filter(None, process_ids):
+                os.kill(process_id, signal.SIGCONT)
 
     def set_clock_offset(self, node, seconds):
         """Steps the calendar clock of `node`, if it was started with `has_clock_offsets`."""
@@ -104,6 +127,16 @@ class LocalPool:
 
     def get_device_path(self, server):
         return f"{self.directory}/state/{server}/device"
+
+    def get_storage_path(self, server: str) -> str:
+        """Returns the regular file that has the data of `server`, also behind a VolatileDevice."""
+        return self.get_device_path(server) + ".backing" * (server in self.devices)
+
+    def erase_device(self, server: str) -> None:
+        path = self.get_storage_path(server)
+        size = os.path.getsize(path)
+        os.truncate(path, 0)
+        os.truncate(path, size)
 
     def wait_until_redundant(self, timeout, should_abort=lambda: False):
         """Returns whether all servers were up and all groups had two copies for 2 s, within

@@ -10,6 +10,7 @@ import time
 import numpy
 import psutil
 
+from restart_faults import RESTART_FAULTS
 from transports import STAMP_MAGIC
 from volatile_device import FAILING_SYNC, HANGING, POWERED_OFF, WORKING
 
@@ -62,6 +63,7 @@ class FaultInjector:
         self.host_lock, self.control_lock = threading.Lock(), threading.Lock()
         # With damage, only this server ever loses data, so every sector keeps one intact copy.
         self.damaged_server = self.nodes["server"][0] if "damage" in faults else None
+        self.version_change_count = 0
         self.image, self.server_numbers = None, itertools.count(len(self.nodes["server"]))
 
     @contextlib.contextmanager
@@ -102,8 +104,14 @@ class FaultInjector:
             ):
                 yield
             return
-        with self.record_interval(verb, nodes):
-            self.kill_nodes(nodes) if verb == "kill" else self.pool.control_nodes(verb, *nodes)
+        is_planned = verb == "leave"
+        with self.record_interval("stop" if is_planned else verb, nodes, is_planned=is_planned):
+            if verb == "kill":
+                self.kill_nodes(nodes)
+            elif is_planned:
+                self.pool.control_nodes("stop", "--planned", *nodes)
+            else:
+                self.pool.control_nodes(verb, *nodes)
             try:
                 yield
             finally:
@@ -254,7 +262,9 @@ class FaultInjector:
     def inject_server_fault(self, fault, rng):
         servers = rng.sample(self.nodes["server"], len(self.nodes["server"]))
         server, choose_verb = servers[0], lambda: rng.choice(["kill", "kill", "pause", "isolate"])
-        if fault in ("kill", "stop", "pause", "isolate"):
+        if fault in RESTART_FAULTS:
+            RESTART_FAULTS[fault](self, servers, rng)
+        elif fault in ("kill", "stop", "pause", "isolate"):
             with self.disable_nodes(fault, [server]):
                 self.hold_fault(rng)
         elif fault.startswith("device_"):
@@ -490,7 +500,7 @@ class FaultInjector:
         threads = [
             threading.Thread(target=self.inject_faults, args=arguments, daemon=True)
             for arguments in (
-                (SERVER_FAULTS, self.inject_server_fault, pause),
+                ((*SERVER_FAULTS, *RESTART_FAULTS), self.inject_server_fault, pause),
                 ((*HOST_FAULTS, HOLDER_FAULT), self.inject_host_fault, pause * 1.5),
                 (CONTROL_FAULTS, self.inject_control_fault, pause * 4),
             )

@@ -39,6 +39,7 @@ ALL_FAULTS = ",".join(
     for fault in SERVER_FAULTS + HOST_FAULTS + CONTROL_FAULTS
     if fault not in ("damage", "restore", "device_hang", "device_failure", "superblock", "clock")
 )
+LEAVE_FAULTS = "leave,leave_failure,leave_failure,leave_crash,leave_loss"
 DEFAULTS = dict(
     disks=DISKS, actions=ACTIONS, pause=6, long_share=0.1, server_size="256M", lost_servers=0
 )
@@ -90,6 +91,24 @@ PROFILES = {
         server_size="128M",
         disks="hot,mixed,tiny,sparse,trimmer,cold",
     ),
+    "leaves": dict(faults=LEAVE_FAULTS + ",chain,host_doubt,host_kill,manager,etcd", pause=3),
+    "power_leaves": dict(
+        faults=LEAVE_FAULTS + ",crash,device_failure,host_doubt,host_kill",
+        pause=3,
+        server_size="128M",
+        disks="hot,mixed,tiny,sparse,trimmer,cold",
+    ),
+    # A forced attachment beside a stopped agent is outside D4.
+    "replays": dict(
+        faults="recent_image,host_kill,host_stop,manager",
+        actions="backup,reconnect,migrate,migrate,reattach",
+        disks="hot,mixed,tiny,trimmer,cold,cold",
+        pause=3,
+        long_share=0,
+        server_size="128M",
+    ),
+    "slow": dict(faults="short_pauses,short_pauses,slow,leave,kill,host_doubt,host_kill", pause=3),
+    "upgrade": dict(faults="version,version,leave,kill", pause=3, long_share=0),
     "shared": dict(
         faults=",".join(HOST_FAULTS) + ",manager,managers,etcd,kill",
         pause=4,
@@ -165,6 +184,7 @@ def start_pool(pool, options):
         shape["pool.read_lease_ms"] = 0
     shape.update(setting.split("=") for setting in options.shape)
     print(f"seed {options.seed}, profile {options.profile}: {shape}", flush=True)
+    is_released = "version" in options.faults
     pool.control_nodes(
         "up",
         *(
@@ -173,12 +193,15 @@ def start_pool(pool, options):
             for argument in (("--set", f"{key}={value}") if "_" in key else ("--" + key, value))
         ),
         check=True,
+        is_released=is_released,
     )
     pool.control_nodes("down", check=True)
     pool.has_clock_offsets = "clock" in options.faults
     for node in pool.list_nodes():  # Each node restarts with its own group id.
         if node["role"] == "server" and "device_" in options.faults:
             pool.devices[node["name"]] = VolatileDevice(pool.get_device_path(node["name"]))
+        if is_released and node["role"] != "etcd":
+            pool.released_nodes.add(node["name"])
         pool.start_node(node["name"])
     pool.run_command("wait", "--timeout", 60, check=True)
     return shape

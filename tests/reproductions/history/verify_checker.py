@@ -148,11 +148,30 @@ def list_cases():
         events=[dict(kind="client", client=3, host="host-0", protocol="nbd", path=1, attachment=2)]
     )
     yield "I/O error", "error_5", [first._replace(error=errno.EIO)], {}
-    for is_connected, expected in (True, "error_1"), (False, None):
-        yield f"EPERM after a close with is_connected={is_connected}", expected, [
+    refused = request(3, "write", 6, 7, error=errno.EPERM, client=2)
+    for protocol, is_connected, expected in (
+        ("vhost", False, None),
+        ("vhost", True, "error_1"),
+        ("nbd", False, "error_1"),  # That connection was the one that counted as the closed one.
+        (None, False, "error_1"),  # The closed connection still had the access.
+    ):
+        yield f"EPERM after a close with {is_connected=} and a writer with {protocol=}", expected, [
             first,
-            request(2, "write", 4, 5, error=errno.EPERM, client=2),
-        ], dict(events=[dict(kind="removed", client=1, time=3, is_connected=is_connected)])
+            *[request(2, "write", 4, 5, client=3)] * bool(protocol),
+            refused,
+        ], dict(
+            events=[
+                dict(kind="removed", client=1, time=3, is_connected=is_connected),
+                dict(
+                    kind="client",
+                    client=3,
+                    host="host-0",
+                    protocol=protocol or "nbd",
+                    path=1,
+                    attachment=1,
+                ),
+            ]
+        )
     yield "ENOSPC for an overwrite", "overwrite_refused", [
         first,
         second._replace(error=errno.ENOSPC),

@@ -144,7 +144,11 @@ def inject_version_change(
         return
     injector.version_change_count += 1
     is_upgrade = bool(pool.released_nodes)
-    nodes = [node for role in ("manager", "coordinator", "server", "host") for node in injector.nodes[role]]
+    nodes = [
+        node
+        for role in ("manager", "coordinator", "server", "host")
+        for node in injector.nodes[role]
+    ]
     with injector.host_lock, injector.control_lock:
         for node in nodes if is_upgrade else reversed(nodes):
             pool.wait_until_redundant(60)

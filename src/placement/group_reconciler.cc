@@ -154,6 +154,7 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
       return;
     }
   }
+  remove_members_on_leave(map, group);
   remove_down_members(map, group);
   if (std::ranges::count_if(group.members(), is_full_copy) == 1) {
     // No other copy is left to verify against.

@@ -1,12 +1,11 @@
 #include "placement/leave.h"
 
-#include <absl/functional/function_ref.h>
-
 #include <algorithm>
 #include <ranges>
 
-#include "placement/holdings.h"
 #include "placement/machines.h"
+#include "placement/merge.h"
+#include "placement/partition.h"
 #include "placement/pool_version.h"
 #include "placement/voluntary_eviction.h"
 
@@ -16,17 +15,53 @@ namespace {
 constexpr size_t kMinAbsentMachineLimit = 2;
 constexpr size_t kMachinesPerAbsentMachine = 10;
 
+/// Returns true if servers other than `copy`, each up or on leave, hold every write of `group`.
+bool has_second_copy(const pb::ClusterMap& map, const pb::Group& group, ServerId copy) {
+  std::vector<Holding> holdings = list_holdings(group);
+  std::erase_if(holdings, [&](const Holding& holding) {
+    const pb::ServerEntry& entry = map.servers(static_cast<int>(holding.server));
+    return holding.server == copy || !(entry.is_up() || is_on_leave(entry));
+  });
+  return find_cover(holdings).has_value();
+}
+
+/// Returns true if a server other than `leaving` can share the writes of `group` with `copy`.
+bool has_second_server(const pb::ClusterMap& map, const pb::Group& group, ServerId copy,
+                       ServerId leaving) {
+  const auto is_separate = [&, has_one_machine = is_on_one_machine(map, group)](ServerId server) {
+    return server != copy && server != leaving &&
+           (has_one_machine || !share_machine(map, copy, server));
+  };
+  if (group.members_size() > 2) {
+    return std::ranges::any_of(group.members(), is_separate, &pb::Member::server);
+  }
+  return std::ranges::any_of(
+      std::views::iota(ServerId{0}, static_cast<ServerId>(map.servers_size())),
+      [&](ServerId server) {
+        const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+        return entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE && !is_departing(entry) &&
+               !are_partitioned(map, copy, server) && is_separate(server);
+      });
+}
+
+}  // namespace
+
 Result<> check_absent_machines(const pb::ClusterMap& map,
                                absl::FunctionRef<bool(ServerId)> is_leaving) {
   const auto is_absent = [&](ServerId server) {
     const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
-    return is_leaving(server) || is_on_leave(entry) || is_out_voluntarily(entry);
+    return is_leaving(server) || is_on_leave(entry) || is_out_voluntarily(entry) ||
+           is_departing(entry);
+  };
+  const auto has_absent_server = [&](const std::vector<ServerId>& machine) {
+    return std::ranges::any_of(machine, is_absent);
   };
   const std::vector<std::vector<ServerId>> machines = list_machines(map);
-  const size_t absent_count = std::ranges::count_if(
-      machines, [&](const auto& machine) { return std::ranges::any_of(machine, is_absent); });
-  const size_t limit =
-      std::max(kMinAbsentMachineLimit, machines.size() / kMachinesPerAbsentMachine);
+  const size_t absent_count = machines.size() == 1
+                                  ? std::ranges::count_if(machines.front(), is_absent)
+                                  : std::ranges::count_if(machines, has_absent_server);
+  const size_t machine_count = machines.size() == 1 ? machines.front().size() : machines.size();
+  const size_t limit = std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentMachine);
   if (absent_count > limit) {
     return make_error(ErrorCode::kConflict, "{} machines would be out by choice; the limit is {}",
                       absent_count, limit);
@@ -34,10 +69,8 @@ Result<> check_absent_machines(const pb::ClusterMap& map,
   return {};
 }
 
-}  // namespace
-
-Result<> check_leave(const pb::ClusterMap& map, ServerId server,
-                     std::span<const ServerId> unavailable_servers) {
+Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
+                               std::span<const ServerId> unavailable_servers) {
   if (!is_upgrade_finalized(map)) {
     return make_error(ErrorCode::kConflict,
                       "a planned restart requires 'flowdisk upgrade finalize'");
@@ -69,25 +102,55 @@ Result<> check_leave(const pb::ClusterMap& map, ServerId server,
   return check_absent_machines(map, is_leaving);
 }
 
-void start_leave(pb::ClusterMap& next, const Leave& leave) {
-  pb::ServerEntry& entry = *next.mutable_servers(static_cast<int>(leave.server));
+bool can_leave_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
+  const auto copy = std::ranges::find_if(group.members(), [&](const pb::Member& member) {
+    return member.server() != server && member.state() == pb::Member::COMPLETE &&
+           map.servers(static_cast<int>(member.server())).is_up();
+  });
+  return copy != group.members().end() &&
+         (count_live_copies(map, group) >= 2 ||
+          ((is_home_server(group, server) || group.has_absent_server()) &&
+           has_second_copy(map, group, copy->server()))) &&
+         has_second_server(map, group, copy->server(), server);
+}
+
+bool can_leave_all_groups(const pb::ClusterMap& map, ServerId server) {
+  return std::ranges::all_of(map.groups(), [&](const pb::Group& group) {
+    return find_member(group, server) == nullptr ? !is_needed_by_group(map, group, server)
+                                                 : can_leave_group(map, group, server);
+  });
+}
+
+void start_planned_restart(pb::ClusterMap& next, const PlannedRestart& restart) {
+  pb::ServerEntry& entry = *next.mutable_servers(static_cast<int>(restart.server));
   entry.set_is_up(false);
   entry.set_down_reason("planned restart");
-  entry.set_leave_timeout_ms(leave.timeout_ms);
+  entry.set_leave_timeout_ms(restart.timeout_ms);
   entry.clear_is_evicted_voluntarily();
-  for (pb::Group& group : *next.mutable_groups()) {
-    if (is_home_server(group, leave.server) && !group.has_absent_server()) {
-      group.set_absent_server(leave.server);
-    }
-  }
 }
 
 void end_expired_leaves(pb::ClusterMap& next) {
   for (pb::ServerEntry& entry : *next.mutable_servers()) {
-    if (is_on_leave(entry) && entry.leave_time_ms() >= entry.leave_timeout_ms()) {
+    if (entry.leave_time_ms() < entry.leave_timeout_ms()) {
+      continue;
+    }
+    if (is_restarting(entry)) {
       entry.set_down_reason(fmt::format("its planned restarts have exceeded the timeout of {} s",
                                         entry.leave_timeout_ms() / 1000));
-      entry.clear_leave_timeout_ms();
+    }
+    entry.clear_leave_timeout_ms();
+  }
+}
+
+void remove_members_on_leave(const pb::ClusterMap& map, pb::Group& group) {
+  for (int index = group.members_size() - 1; index >= 0; --index) {
+    const ServerId server = group.members(index).server();
+    const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+    if (is_on_leave(entry) && (!entry.is_up() || can_leave_group(map, group, server))) {
+      remove_member(map, group, server);
+      if (is_home_server(group, server) && !group.has_absent_server()) {
+        group.set_absent_server(server);
+      }
     }
   }
 }
@@ -96,16 +159,9 @@ bool can_continue_leave(const pb::ClusterMap& map, const pb::Group& group) {
   const auto copy = std::ranges::find_if(group.members(), [&](const pb::Member& member) {
     return is_full_copy(member) && map.servers(static_cast<int>(member.server())).is_up();
   });
-  if (copy == group.members().end() || !is_home_server(group, group.absent_server()) ||
-      !is_on_leave(map.servers(static_cast<int>(group.absent_server())))) {
-    return false;
-  }
-  std::vector<Holding> holdings = list_holdings(group);
-  std::erase_if(holdings, [&](const Holding& holding) {
-    const pb::ServerEntry& entry = map.servers(static_cast<int>(holding.server));
-    return holding.server == copy->server() || !(entry.is_up() || is_on_leave(entry));
-  });
-  return find_cover(holdings).has_value();
+  return copy != group.members().end() && is_home_server(group, group.absent_server()) &&
+         is_on_leave(map.servers(static_cast<int>(group.absent_server()))) &&
+         has_second_copy(map, group, copy->server());
 }
 
 }  // namespace flowdisk

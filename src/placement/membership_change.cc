@@ -81,6 +81,16 @@ void apply_eviction(pb::ServerEntry& entry, const Eviction& eviction) {
   entry.set_is_evicted_voluntarily(eviction.is_voluntary ||
                                    (entry.is_evicted_voluntarily() && entry.eviction_count() > 0));
   entry.set_eviction_count(entry.eviction_count() + 1);
+  entry.set_leave_timeout_ms(eviction.leave_timeout_ms);
+}
+
+void apply_departure(pb::ServerEntry& entry, const Departure& departure) {
+  if (is_on_leave(entry) && departure.reason.empty()) {
+    // As after an eviction, the next leave lasts longer.
+    entry.set_eviction_count(entry.eviction_count() + 1);
+  }
+  entry.set_down_reason(departure.reason);
+  entry.set_leave_timeout_ms(departure.leave_timeout_ms);
 }
 
 }  // namespace
@@ -117,7 +127,7 @@ pb::ClusterMap change_membership(const pb::ClusterMap& map, const MembershipChan
     peers.erase(std::ranges::remove(peers, peer).begin(), peers.end());
   }
   for (const Departure& departure : change.departures) {
-    next.mutable_servers(departure.server)->set_down_reason(departure.reason);
+    apply_departure(*next.mutable_servers(departure.server), departure);
   }
   for (const JoinRequest& request : change.joins) {
     if (check_join(next, request)) {
@@ -130,8 +140,11 @@ pb::ClusterMap change_membership(const pb::ClusterMap& map, const MembershipChan
   for (const LeaveTime& time : change.leave_times) {
     next.mutable_servers(time.server)->set_leave_time_ms(time.time_ms);
   }
-  for (const Leave& leave : change.leaves) {
-    start_leave(next, leave);
+  for (const ServerId server : change.ended_leaves) {
+    next.mutable_servers(server)->clear_leave_timeout_ms();
+  }
+  for (const PlannedRestart& restart : change.planned_restarts) {
+    start_planned_restart(next, restart);
   }
   end_expired_leaves(next);
   reconcile_groups(map, next);

@@ -31,6 +31,8 @@ struct Eviction {
   std::string reason;
   /// See `can_evict_voluntarily`.
   bool is_voluntary = false;
+  /// If positive, the server is on leave. Requires `can_leave_all_groups`.
+  uint32_t leave_timeout_ms = 0;
 };
 
 /// A member that has finished its synchronization in the group's present state.
@@ -46,6 +48,8 @@ struct Departure {
   ServerId server = 0;
   /// Empty ends the departure.
   std::string reason;
+  /// If positive, the server is on leave from each group that can spare it.
+  uint32_t leave_timeout_ms = 0;
 };
 
 struct MembershipChange {
@@ -55,8 +59,10 @@ struct MembershipChange {
   /// Each is replaced in the groups that have another full copy.
   std::vector<Eviction> evictions;
   std::vector<Departure> departures;
-  /// Each passes `check_leave`.
-  std::vector<Leave> leaves;
+  /// Each passes `check_planned_restart`.
+  std::vector<PlannedRestart> planned_restarts;
+  /// These servers have failed, so their rebuild starts.
+  std::vector<ServerId> ended_leaves;
   std::vector<LeaveTime> leave_times;
   /// The second server leaves `pb::ServerEntry::unreachable_servers` of the first.
   std::vector<std::pair<ServerId, ServerId>> reconnections;
@@ -65,7 +71,8 @@ struct MembershipChange {
 
   bool is_empty() const {
     return promotions.empty() && joins.empty() && evictions.empty() && departures.empty() &&
-           leaves.empty() && leave_times.empty() && reconnections.empty() && stable_servers.empty();
+           planned_restarts.empty() && ended_leaves.empty() && leave_times.empty() &&
+           reconnections.empty() && stable_servers.empty();
   }
 };
 

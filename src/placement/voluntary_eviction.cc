@@ -6,6 +6,7 @@
 
 #include "placement/machines.h"
 #include "placement/membership_change.h"
+#include "placement/pool_version.h"
 
 namespace flowdisk {
 namespace {
@@ -31,20 +32,22 @@ bool can_spare(const pb::ClusterMap& map, const pb::Group& group, ServerId serve
 }
 
 bool has_room(const pb::ClusterMap& map, ServerId server, std::span<const ServerSpace> spaces) {
+  const bool has_departed = is_departing(map.servers(server));
   std::vector<ServerSpace> others;
+  // `needed_bytes` already includes the groups of a departing server, but no deferred copy.
+  double added_bytes = 0;
   for (ServerId other = 0; other < spaces.size(); ++other) {
     const pb::ServerEntry& entry = map.servers(other);
-    if (other != server && entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE) {
+    if (is_on_leave(entry) || (other == server && !has_departed)) {
+      // A server that is down reports nothing.
+      added_bytes += spaces[entry.is_up() ? other : server].needed_bytes;
+    } else if (other != server && entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE) {
       others.push_back(spaces[other]);
     }
   }
   return others.size() >= 2 && std::ranges::all_of(others, [&](const ServerSpace& space) {
-           // `space.needed_bytes` already includes the groups of a departing server.
-           if (is_departing(map.servers(server))) {
-             return space.needed_bytes < space.capacity_bytes;
-           }
-           return space.needed_bytes + spaces[server].needed_bytes / others.size() <
-                  kMaxUsedShare * space.capacity_bytes;
+           return space.needed_bytes + added_bytes / others.size() <
+                  (has_departed ? 1 : kMaxUsedShare) * space.capacity_bytes;
          });
 }
 
@@ -101,6 +104,13 @@ bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
 
 bool can_depart(const pb::ClusterMap& map, ServerId server, std::span<const ServerSpace> spaces) {
   return can_replace(map, server, spaces) && has_two_other_machines(map, server);
+}
+
+bool can_take_leave(const pb::ClusterMap& map, ServerId server,
+                    std::span<const ServerSpace> spaces) {
+  return is_upgrade_finalized(map) &&
+         check_absent_machines(map, [server](ServerId other) { return other == server; }) &&
+         has_room(map, server, spaces) && has_two_other_machines(map, server);
 }
 
 }  // namespace flowdisk

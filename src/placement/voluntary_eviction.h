@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "placement/leave.h"
 #include "placement/space_balance.h"
 
 namespace flowdisk {
@@ -12,8 +13,13 @@ inline bool is_out_voluntarily(const pb::ServerEntry& entry) {
          entry.mode() != pb::ServerEntry::REMOVED;
 }
 
-/// Returns true for a slow server whose eviction waits for a rebuild. It leaves each group once two
-/// other members are complete.
+/// Returns true for a server that is evicted for its slowness, and not rebuilt yet.
+inline bool is_out_on_leave(const pb::ServerEntry& entry) {
+  return is_out_voluntarily(entry) && is_on_leave(entry);
+}
+
+/// Returns true for a slow server that some group cannot spare yet. It leaves each group once two
+/// other members are complete, or at once if it is on leave (placement/leave.h).
 inline bool is_departing(const pb::ServerEntry& entry) {
   return entry.is_up() && !entry.down_reason().empty();
 }
@@ -27,5 +33,8 @@ bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
 
 /// Returns true if the pool can afford that `server` starts or continues its departure.
 bool can_depart(const pb::ClusterMap& map, ServerId server, std::span<const ServerSpace> spaces);
+/// The same for a leave, which other machines may be on too.
+bool can_take_leave(const pb::ClusterMap& map, ServerId server,
+                    std::span<const ServerSpace> spaces);
 
 }  // namespace flowdisk

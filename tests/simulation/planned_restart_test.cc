@@ -12,16 +12,6 @@ namespace {
 using testing::HasSubstr;
 using testing::IsEmpty;
 
-/// Adds to `byte_count` what the servers fetch from each other.
-void count_copied_bytes(SimCluster& cluster, uint64_t& byte_count) {
-  for (ServerNode* server : cluster.get_servers()) {
-    SingleGroupCluster::delay_messages(*server, [&byte_count](const Message& message) {
-      byte_count += message.peer.sync_request().fetch().length();
-      return false;
-    });
-  }
-}
-
 void terminate_and_wait(SimCluster& cluster, const std::vector<ServerNode*>& servers) {
   std::ranges::for_each(servers, &ServerNode::terminate);
   ASSERT_TRUE(

@@ -153,4 +153,13 @@ std::vector<std::string> SingleGroupCluster::heal_and_list_violations() {
   return violations;
 }
 
+void count_copied_bytes(SimCluster& cluster, uint64_t& byte_count) {
+  for (ServerNode* server : cluster.get_servers()) {
+    SingleGroupCluster::delay_messages(*server, [&byte_count](const Message& message) {
+      byte_count += message.peer.sync_request().fetch().length();
+      return false;
+    });
+  }
+}
+
 }  // namespace flowdisk::sim

@@ -67,4 +67,7 @@ class SingleGroupCluster : public SimCluster {
   bool counts_unreadable_data_ = false;
 };
 
+/// Replaces the servers' filters, and adds to `byte_count` what they fetch from each other.
+void count_copied_bytes(SimCluster& cluster, uint64_t& byte_count);
+
 }  // namespace flowdisk::sim

@@ -14,10 +14,17 @@ using testing::IsEmpty;
 
 constexpr ServerId kSlowServer = 1;
 
+/// A server that stays slow is then rebuilt before the tests compare two copies of each group.
+ClusterOptions limit_leave_timeout(ClusterOptions options) {
+  options.server.leave_timeout = std::min<Duration>(options.server.leave_timeout, 60s);
+  return options;
+}
+
 class EvictionTest : public testing::Test {
  protected:
   /// By default, four servers of 2,000 units/s with 24 groups each.
-  explicit EvictionTest(ClusterOptions options = {}) : cluster(std::move(options)) {
+  explicit EvictionTest(ClusterOptions options = {})
+      : cluster(limit_leave_timeout(std::move(options))) {
     cluster.on_map_change = [this](const pb::ClusterMap& previous) {
       unavailable_count += summarize_groups(cluster.get_map()).unavailable_count;
       for (int server = 0; server < previous.servers_size(); ++server) {
@@ -365,7 +372,19 @@ class SixServers : public EvictionTest {
   SixServers() : EvictionTest({.server_count = 6}) {}
 };
 
-TEST_F(SixServers, ASecondSlowServerIsReportedAndStaysUntilTheFirstIsBack) {
+/// The rules for a server that has used up its leave time, and before an upgrade is finalized.
+class SixServersWithoutLeaves : public EvictionTest {
+ protected:
+  SixServersWithoutLeaves() : EvictionTest(create_options()) {}
+
+  static ClusterOptions create_options() {
+    ClusterOptions options{.server_count = 6};
+    options.server.leave_timeout = 0s;
+    return options;
+  }
+};
+
+TEST_F(SixServersWithoutLeaves, ASecondSlowServerIsReportedAndStaysUntilTheFirstIsBack) {
   start_writer(300);
   set_device_speed(0.1);
   ASSERT_TRUE(wait_until_evicted(15s));
@@ -379,7 +398,7 @@ TEST_F(SixServers, ASecondSlowServerIsReportedAndStaysUntilTheFirstIsBack) {
   expect_promises();
 }
 
-TEST_F(SixServers, ASlowServerStaysUntilAnotherServersGroupsAreRebuilt) {
+TEST_F(SixServersWithoutLeaves, ASlowServerStaysUntilAnotherServersGroupsAreRebuilt) {
   SimDisk& disk = cluster.add_disk({.size_bytes = 8 * kMiB});
   ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
   start_writer(300);
@@ -393,7 +412,7 @@ TEST_F(SixServers, ASlowServerStaysUntilAnotherServersGroupsAreRebuilt) {
 }
 
 /// The groups of the two failed servers are unavailable, so the departure ends in no eviction.
-TEST_F(SixServers, ADepartingServerIsReportedAndTakesItsGroupsBackOnceItHasRecovered) {
+TEST_F(SixServersWithoutLeaves, ADepartingServerIsReportedAndTakesItsGroupsBackOnceItHasRecovered) {
   SimDisk& disk = cluster.add_disk({.size_bytes = 3 * kMiB});
   ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
   const auto home_servers = cluster.get_map().groups(3).home_servers();

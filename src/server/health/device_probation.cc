@@ -5,8 +5,6 @@
 namespace flowdisk {
 namespace {
 
-/// Long enough to use up the burst that a throttled device allows.
-constexpr Duration kProbationTime = 5s;
 constexpr int kBatchWriteCount = 128;
 constexpr uint32_t kWriteUnits = count_units(kMaxFragmentBytes);
 

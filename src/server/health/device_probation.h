@@ -8,6 +8,9 @@
 
 namespace flowdisk {
 
+/// Long enough to use up the burst that a throttled device allows.
+inline constexpr Duration kProbationTime = 5s;
+
 class DeviceProbation {
  public:
   DeviceProbation(const ServerContext& context, const PeerMonitor& monitor)

@@ -16,6 +16,10 @@ constexpr Duration kCollapseConfirmationTime = 750ms;
 constexpr double kStarvedTimeShare = 0.7;
 /// For a process that hardly runs, so that its own work explains none of the delay.
 constexpr double kFrozenTimeShare = 0.5;
+/// `SpeedMeter` samples the timers closely from this share on.
+constexpr double kPausedTimeShare = 0.25;
+/// The mean latency that a disk with 64 requests in flight can afford at 2,000 IOPS.
+constexpr Duration kMaxPauseWait = 32ms;
 /// A loop that its own work makes late runs for 60% of the time or more.
 constexpr double kStarvedCpuShare = 0.25;
 /// A late server's probes take this many times as long as its peers'.
@@ -42,14 +46,14 @@ constexpr double kMinPeerFraction = 0.1;
 constexpr std::string_view kCpuResource = "CPU";
 constexpr std::string_view kDeviceResource = "device";
 
-double get_latency(const pb::SpeedReport& report) {
-  return report.network_seconds() + report.device_wait_seconds() + report.device_seconds();
+bool is_late(double own_seconds, const pb::SpeedReport& peers) {
+  const double late_seconds = to_seconds(kLateProbeLatency);
+  return get_latency(peers) < late_seconds &&
+         own_seconds > std::max(late_seconds, kLatencyFactor * get_latency(peers));
 }
 
 bool is_late(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
-  const double late_seconds = to_seconds(kLateProbeLatency);
-  return get_latency(peers) < late_seconds &&
-         get_latency(own) > std::max(late_seconds, kLatencyFactor * get_latency(peers));
+  return is_late(get_latency(own), peers);
 }
 
 bool has_late_timers(const pb::SpeedReport& own, const pb::SpeedReport& peers, double time_share) {
@@ -163,6 +167,10 @@ pb::Throughput compute_median_throughput(std::span<const pb::SpeedReport* const>
 
 }  // namespace
 
+double get_latency(const pb::SpeedReport& report) {
+  return report.network_seconds() + report.device_wait_seconds() + report.device_seconds();
+}
+
 bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
   return has_late_timers(own, peers, kStarvedTimeShare);
 }
@@ -201,11 +209,10 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
       (has_degraded_device(own, peers, peak_capacity) && is_device_bottleneck(own, peers))) {
     // A probe write takes several iterations of a saturated event loop.
     const std::string_view resource = is_starved(own, peers) ? kCpuResource : kDeviceResource;
+    const bool has_collapsed = kCollapsedDeviceFactor * own.device_capacity() < expected_capacity;
     return Slowness{describe_slowness(resource, own.device_capacity(), expected_capacity),
-                    kCollapsedDeviceFactor * own.device_capacity() < expected_capacity
-                        ? kCollapseConfirmationTime
-                        : kConfirmationTime,
-                    resource == kDeviceResource};
+                    has_collapsed ? kCollapseConfirmationTime : kConfirmationTime,
+                    resource == kDeviceResource, has_collapsed && resource == kDeviceResource};
   }
   // Without requests, a late server's throughput is that of its probes, and says nothing.
   const bool delays_requests = is_late(own, peers) && own.current().requests() > 0;
@@ -217,6 +224,39 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
         kConfirmationTime, resource == kDeviceResource};
   }
   return std::nullopt;
+}
+
+std::optional<Slowness> diagnose_lateness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                                          RecentDelays delays) {
+  const auto has_work_below = [&](double factor) {
+    return own.current().units() < factor * peers.current().units() &&
+           own.current().requests() < factor * peers.current().requests() &&
+           own.current().transferred_units() <
+               kEqualWriteFactor * peers.current().transferred_units() &&
+           own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
+  };
+  if (own.current().requests() == 0) {
+    return std::nullopt;
+  }
+  if (delays.pause_wait_seconds > to_seconds(kMaxPauseWait) && has_frequent_pauses(own, peers) &&
+      get_latency(peers) < to_seconds(kLateProbeLatency) && has_work_below(kEqualWriteFactor)) {
+    return Slowness{
+        fmt::format("its CPU is too slow: the process is paused for {:.0f}% of the time",
+                    100 * std::min(1.0, own.late_time_share())),
+        kConfirmationTime};
+  }
+  if (is_late(delays.probe_seconds, peers) && has_work_below(1 / kEqualWriteFactor)) {
+    const std::string_view resource =
+        has_frequent_pauses(own, peers) ? kCpuResource : name_slow_resource(own, peers);
+    return Slowness{fmt::format("its {} is too slow: a probe takes {:.0f} ms, expected {:.0f}",
+                                resource, 1000 * delays.probe_seconds, 1000 * get_latency(peers)),
+                    kConfirmationTime, resource == kDeviceResource};
+  }
+  return std::nullopt;
+}
+
+bool has_frequent_pauses(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return has_late_timers(own, peers, kPausedTimeShare);
 }
 
 bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity) {

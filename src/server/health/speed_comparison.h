@@ -22,8 +22,12 @@ struct Slowness {
   Duration confirmation_time{};
   /// The cause is the device, whose recovery the probes and the probation show without load.
   bool is_device = false;
+  /// The device has lost nearly all of its speed, so it is probably failing.
+  bool is_collapse = false;
 };
 
+/// Returns the seconds that the probes of a reserved write have taken.
+double get_latency(const pb::SpeedReport& report);
 /// Returns the median of each field. Requires a report.
 pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports);
 
@@ -36,6 +40,19 @@ std::optional<Slowness> diagnose_starvation(const pb::SpeedReport& own,
 /// `own.device_capacity()` of this process.
 std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
                                           double peak_capacity);
+struct RecentDelays {
+  /// The mean of `get_latency`, whose samples vary widely on a machine that pauses.
+  double probe_seconds = 0;
+  /// See `SpeedMeter::get_pause_wait_seconds`.
+  double pause_wait_seconds = 0;
+};
+
+/// For a pool of many machines, which loses less by a leave than by the wait for a late server.
+/// Finds one that is late with less work than its peers, or has long pauses with no more work.
+std::optional<Slowness> diagnose_lateness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                                          RecentDelays delays);
+/// For the same pools. Returns true if a server without load would be late again with it.
+bool has_frequent_pauses(const pb::SpeedReport& own, const pb::SpeedReport& peers);
 /// Returns true if a server without load is still late, or has a degraded device.
 bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity);
 /// Returns true if the server's timers are overdue for most of the time, unlike its peers'.

@@ -41,6 +41,7 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay) {
   const double seconds = to_seconds(totals_.time - start.time);
   const double delay_seconds = to_seconds(totals_.timer_delay - start.timer_delay);
   cpu_share_ = to_seconds(totals_.cpu_time - start.cpu_time) / seconds;
+  pause_wait_seconds_ = (totals_.squared_delay_seconds - start.squared_delay_seconds) / 2 / seconds;
 
   pb::SpeedReport report;
   report.set_network_seconds(to_seconds(network_probe_.get_latency()));
@@ -99,6 +100,7 @@ Duration SpeedMeter::get_probe_latency() const {
 void SpeedMeter::record_timer_delay(Duration delay) {
   ++totals_.timer_count;
   totals_.timer_delay += delay;
+  totals_.squared_delay_seconds += to_seconds(delay) * to_seconds(delay);
 }
 
 void SpeedMeter::start_delay_timer() {

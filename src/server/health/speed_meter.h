@@ -28,6 +28,9 @@ class SpeedMeter {
 
   /// Returns the share of the last second for which the event loop ran on a core.
   double get_cpu_share() const { return cpu_share_; }
+  /// Returns how long a request that arrived at a random time of the last second has waited for the
+  /// event loop, on average. No probe shows this, because the loop starts it.
+  double get_pause_wait_seconds() const { return pause_wait_seconds_; }
   const NetworkProbe& get_network_probe() const { return network_probe_; }
   /// Returns the time that a reserved write would take.
   Duration get_probe_latency() const;
@@ -42,6 +45,7 @@ class SpeedMeter {
     uint64_t sent_bytes = 0;
     uint64_t timer_count = 0;
     Duration timer_delay{};
+    double squared_delay_seconds = 0;
     Duration cpu_time{};
   };
 
@@ -53,6 +57,7 @@ class SpeedMeter {
   const ServerContext context_;
   std::function<Duration()> get_cpu_time_;
   double cpu_share_ = 1;
+  double pause_wait_seconds_ = 0;
   NetworkProbe network_probe_;
   DeviceLatencyProbe device_probe_{context_};
   Totals totals_;

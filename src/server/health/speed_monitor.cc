@@ -5,15 +5,20 @@
 #include <algorithm>
 
 #include "placement/machines.h"
+#include "placement/pool_version.h"
 #include "placement/voluntary_eviction.h"
 #include "server/health/failure_detection.h"
 #include "server/health/speed_comparison.h"
+#include "server/storage_server.h"
 
 namespace flowdisk {
 namespace {
 
 /// A server that is late or looks slow probes in every round.
 constexpr Duration kIdleProbeInterval = 1s;
+constexpr Duration kLatencyAveragingTime = 2s;
+/// From this size on, the leave of a machine costs at most the tenth that admission leaves free.
+constexpr size_t kMinMachineCountForLateness = 10;
 
 }  // namespace
 
@@ -67,6 +72,8 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   const Time now = context_.loop.now();
   const Duration elapsed = now - std::exchange(comparison_time_, now);
   const Duration evidence = std::exchange(evidence_, std::max<Duration>(evidence_ - elapsed, 0s));
+  mean_latency_seconds_ += (get_latency(report.speed()) - mean_latency_seconds_) *
+                           std::min(1.0, to_seconds(elapsed) / to_seconds(kLatencyAveragingTime));
   // One peer could be unusually fast, and a full log holds the probes back with all other writes.
   if (peers.size() < 2 || !context_.store.can_accept(ExtentKind::kData)) {
     return false;
@@ -87,14 +94,18 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
         !was_starved_) {
       context_.device.measure_capacity([] {});
     }
-    return slowness || is_still_slow(report.speed(), median, peak_capacity_);
+    return slowness || is_slow_without_load(median);
   }
   if (!slowness) {
     slowness = diagnose_slowness(report.speed(), median, peak_capacity_);
   }
+  if (std::optional<Slowness> lateness = diagnose_lateness(
+          report.speed(), median, {mean_latency_seconds_, meter_.get_pause_wait_seconds()});
+      !slowness && lateness && is_leave_cheap()) {
+    slowness = std::move(lateness);
+  }
   if (!slowness) {
-    return is_departing(context_.maps.get_own_entry()) &&
-           is_still_slow(report.speed(), median, peak_capacity_);
+    return is_departing(context_.maps.get_own_entry()) && is_slow_without_load(median);
   }
   // One pause of this process is one observation.
   evidence_ = std::min(evidence + std::min(elapsed, 2 * kPeerHeartbeatInterval),
@@ -107,11 +118,24 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     }
     report.set_slowness(slowness->reason);
     was_device_slow_ = slowness->is_device;
+    has_device_collapsed_ = slowness->is_collapse;
     if (was_device_slow_ && has_inherited_eviction_) {
       peak_capacity_ = std::max(peak_capacity_, median.device_capacity());
     }
   }
   return true;
+}
+
+bool SpeedMonitor::is_slow_without_load(const pb::SpeedReport& median) const {
+  const pb::SpeedReport& own = monitor_.get_own_report().speed();
+  return is_still_slow(own, median, peak_capacity_) ||
+         (has_frequent_pauses(own, median) && is_leave_cheap());
+}
+
+bool SpeedMonitor::is_leave_cheap() const {
+  const pb::ClusterMap& map = context_.maps.get_map();
+  return is_upgrade_finalized(map) && context_.config.leave_timeout > 0s &&
+         list_machines(map).size() >= kMinMachineCountForLateness;
 }
 
 std::vector<ServerId> SpeedMonitor::list_probed_peers(std::vector<ServerId> peers) const {

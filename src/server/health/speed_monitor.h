@@ -25,6 +25,8 @@ class SpeedMonitor {
   bool has_proved_recovery() const {
     return was_device_slow_ || meter_.get_network_probe().get_fast_reply_time() > slow_time_;
   }
+  /// See `Slowness::is_collapse`, for the latest request for an eviction.
+  bool has_device_collapsed() const { return has_device_collapsed_; }
   const NetworkProbe& get_network_probe() const { return meter_.get_network_probe(); }
 
  private:
@@ -33,6 +35,9 @@ class SpeedMonitor {
   std::vector<ServerId> list_reference_peers() const;
   /// Returns true if this server looks slow in this round.
   bool compare_speed(const std::vector<ServerId>& peers);
+  /// For a server that is out or departs.
+  bool is_slow_without_load(const pb::SpeedReport& median) const;
+  bool is_leave_cheap() const;
   /// Omits the servers of this machine from `peers`, unless no other remains.
   std::vector<ServerId> list_probed_peers(std::vector<ServerId> peers) const;
 
@@ -40,8 +45,11 @@ class SpeedMonitor {
   PeerMonitor& monitor_;
   SpeedMeter meter_;
   double peak_capacity_ = 0;
+  /// Exponentially weighted.
+  double mean_latency_seconds_ = 0;
   /// `Slowness::is_device` of the latest request for an eviction.
   bool was_device_slow_ = false;
+  bool has_device_collapsed_ = false;
   /// This process has been out for slowness that it did not find itself, so `peak_capacity_` may be
   /// the speed of a degraded device.
   bool has_inherited_eviction_ = false;

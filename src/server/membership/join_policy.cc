@@ -27,6 +27,9 @@ constexpr Duration kMergeStartTimeout = 3s;
 constexpr Duration kEvictionMemory = 120s;
 /// How long a restarted server waits for the peers that could reveal a rollback of its store.
 constexpr Duration kWitnessTimeout = 200ms;
+/// A failing device must not remain a second copy. Its leave only lets it out beside other
+/// machines.
+constexpr Duration kCollapsedDeviceLeaveTime = 100ms;
 constexpr Duration kRefusalLogInterval = 2s;
 
 Duration compute_rejoin_delay(const pb::ServerEntry& entry) {
@@ -61,7 +64,7 @@ void JoinPolicy::update_state() {
     spdlog::info("this server is {} in map epoch {}",
                  is_up           ? "up"
                  : entry.is_up() ? "starting"
-                 : is_on_leave(entry)
+                 : is_restarting(entry)
                      ? "on leave"
                      : fmt::format("down ({}), with a rejoin delay of {:.0f} s,",
                                    entry.down_reason(), to_seconds(compute_rejoin_delay(entry))),
@@ -71,6 +74,9 @@ void JoinPolicy::update_state() {
       std::exchange(was_duplicate_, is_waiting) != is_waiting && is_waiting) {
     spdlog::warn("waiting to join: another process still answers as server '{}'; stop one of them",
                  context_.config.name);
+  }
+  if (is_departing(context_.maps.get_own_entry())) {
+    stable_since_ = context_.loop.now();
   }
   if (!is_up && !monitor_.get_device_problem().empty()) {
     if (has_full_substitute() ||
@@ -123,8 +129,17 @@ bool JoinPolicy::has_outlasted_evictions() const {
 // Without load, a slow link or CPU looks healthy, so the end of a departure is a trial.
 bool JoinPolicy::has_outlasted_departure() const {
   const pb::ServerEntry& entry = context_.maps.get_own_entry();
-  return is_departing(entry) &&
-         speed_.get_slow_time() < context_.loop.now() - compute_trial_delay(entry);
+  const Duration delay = is_on_leave(entry) && speed_.has_proved_recovery()
+                             ? kProbationTime + compute_rejoin_delay(entry)
+                             : compute_trial_delay(entry);
+  return is_departing(entry) && speed_.get_slow_time() < context_.loop.now() - delay;
+}
+
+Duration JoinPolicy::choose_leave_timeout() const {
+  const Duration leave_time = 1ms * context_.maps.get_own_entry().leave_time_ms();
+  return speed_.has_device_collapsed()
+             ? std::min(context_.config.leave_timeout, leave_time + kCollapsedDeviceLeaveTime)
+             : context_.config.leave_timeout;
 }
 
 std::optional<pb::JoinOffer::Readiness> JoinPolicy::choose_readiness(
@@ -158,7 +173,7 @@ std::optional<pb::JoinOffer::Readiness> JoinPolicy::choose_readiness(
       now - stable_since_ >= kHostTimeout || std::ranges::all_of(neighbors, [&](ServerId peer) {
         return monitor_.get_own_report().host_count() >= monitor_.get_peer(peer).reply.host_count();
       });
-  if ((is_on_leave(entry) || has_waited()) && has_hosts) {
+  if ((is_restarting(entry) || has_waited()) && has_hosts) {
     return pb::JoinOffer::DUE;
   }
   return has_healthy_device() ? std::optional(pb::JoinOffer::STANDBY) : std::nullopt;

@@ -21,6 +21,8 @@ class JoinPolicy {
   /// These two are for a server that is up.
   bool has_outlasted_evictions() const;
   bool has_outlasted_departure() const;
+  /// For a server that is slow.
+  Duration choose_leave_timeout() const;
 
  private:
   std::optional<pb::JoinOffer::Readiness> choose_readiness(

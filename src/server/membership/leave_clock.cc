@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "placement/voluntary_eviction.h"
+
 namespace flowdisk {
 
 void LeaveClock::observe_map(const pb::ClusterMap& map, Time now) {
   observations_.resize(map.servers_size(), {.time = now});
   for (int server = 0; server < map.servers_size(); ++server) {
     const pb::ServerEntry& entry = map.servers(server);
-    const std::tuple state(entry.is_up(), entry.leave_timeout_ms(), entry.leave_time_ms());
+    const std::tuple state(entry.is_up() && !is_departing(entry), entry.leave_timeout_ms(),
+                           entry.leave_time_ms());
     if (observations_[server].state != state) {
       observations_[server] = {state, now};
     }
@@ -23,7 +26,7 @@ std::vector<LeaveTime> LeaveClock::list_leave_times(const pb::ClusterMap& map, T
     int64_t time_ms = entry.leave_time_ms();
     if (is_on_leave(entry)) {
       time_ms = std::min<int64_t>(time_ms + elapsed_ms, entry.leave_timeout_ms());
-    } else if (entry.is_up()) {
+    } else if (entry.is_up() && !is_departing(entry)) {
       time_ms = std::max<int64_t>(time_ms - elapsed_ms, 0);
     }
     if (time_ms != entry.leave_time_ms()) {

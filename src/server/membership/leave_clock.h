@@ -19,7 +19,7 @@ class LeaveClock {
 
  private:
   struct Observation {
-    /// `is_up`, `leave_timeout_ms` and `leave_time_ms`.
+    /// Whether it serves all of its groups, `leave_timeout_ms` and `leave_time_ms`.
     std::tuple<bool, uint32_t, uint32_t> state;
     /// When this process first saw `state`.
     Time time;

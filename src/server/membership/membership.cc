@@ -9,6 +9,8 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kConfirmationInterval = 2s;
+/// A slow server on leave may miss the failure timeout, and no request waits for it.
+constexpr Duration kAbsentServerTimeout = 5s;
 
 }  // namespace
 
@@ -117,8 +119,20 @@ void Membership::add_own_state(pb::MembershipReport& report) {
                    report);
   report.set_is_device_late(context_.device.get_statistics().oldest_job_age >= kHealthyJobAge);
   report.set_slowness(monitor_.get_own_report().slowness());
+  if (!report.slowness().empty()) {
+    report.set_leave_timeout_ms(join_policy_.choose_leave_timeout() / 1ms);
+  }
   report.set_ends_departure(join_policy_.has_outlasted_departure());
   report.set_resets_eviction_count(join_policy_.has_outlasted_evictions());
+  for (const ServerId server : monitor_.get_neighbors()) {
+    const PeerState& peer = monitor_.get_peer(server);
+    const bool is_silent = peer.reply_time != Time::min() &&
+                           peer.reply_time < monitor_.get_round_time() - kAbsentServerTimeout;
+    if (is_out_on_leave(context_.maps.get_map().servers(static_cast<int>(server))) &&
+        (peer.has_exited || is_silent || !peer.reply.device_problem().empty())) {
+      report.add_failed_absent_servers(server);
+    }
+  }
   for (const GroupId group : list_finished_groups_()) {
     pb::PromotionRequest& request = *report.add_promotions();
     request.set_group(group);

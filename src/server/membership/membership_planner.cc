@@ -80,25 +80,52 @@ void evict_faulty_devices(const PoolEvidence& evidence, std::vector<Eviction>& e
 }
 
 /// A neighbor that the leaving server does not reach may have failed, so its copies do not count.
-std::vector<Leave> plan_leaves(const PoolEvidence& evidence) {
-  std::vector<Leave> leaves;
+std::vector<PlannedRestart> plan_restarts(const PoolEvidence& evidence) {
+  std::vector<PlannedRestart> restarts;
   for (ServerId server = 0; server < evidence.get_server_count(); ++server) {
     const pb::MembershipReport& report = evidence.get_report(server);
-    if (report.leave_timeout_ms() == 0 || !evidence.is_up(server)) {
+    if (report.leave_timeout_ms() == 0 || !report.slowness().empty() || !evidence.is_up(server)) {
       continue;
     }
     std::vector<ServerId> unavailable_servers;
-    std::ranges::transform(leaves, std::back_inserter(unavailable_servers), &Leave::server);
+    std::ranges::transform(restarts, std::back_inserter(unavailable_servers),
+                           &PlannedRestart::server);
     for (const PoolEvidence::Link& link : evidence.get_links()) {
       if (link.reporter == server) {
         unavailable_servers.push_back(link.get_neighbor());
       }
     }
-    if (check_leave(evidence.get_map(), server, unavailable_servers)) {
-      leaves.push_back({server, report.leave_timeout_ms()});
+    if (check_planned_restart(evidence.get_map(), server, unavailable_servers)) {
+      restarts.push_back({server, report.leave_timeout_ms()});
     }
   }
-  return leaves;
+  return restarts;
+}
+
+/// Returns the next step of `server`, which is slow for `reason`. A leave comes first. Without one,
+/// only one machine is out, and every group has two complete copies before the eviction.
+MembershipChange plan_slow_step(const PoolEvidence& evidence, ServerId server,
+                                const std::string& reason, std::span<const ServerSpace> spaces) {
+  const pb::ClusterMap& map = evidence.get_map();
+  const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+  const uint32_t timeout_ms = is_departing(entry) ? entry.leave_timeout_ms()
+                                                  : evidence.get_report(server).leave_timeout_ms();
+  const bool allows_leave = can_take_leave(map, server, spaces);
+  if (allows_leave && entry.leave_time_ms() < timeout_ms) {
+    if (can_leave_all_groups(map, server)) {
+      return {.evictions = {{server, reason, /*is_voluntary=*/true, timeout_ms}}};
+    }
+    return is_departing(entry) ? MembershipChange{}
+                               : MembershipChange{.departures = {{server, reason, timeout_ms}}};
+  }
+  if (can_evict_voluntarily(map, server, spaces)) {
+    return {.evictions = {{server, reason, /*is_voluntary=*/true}}};
+  }
+  const bool should_depart =
+      (is_departing(entry) && allows_leave) || can_depart(map, server, spaces);
+  return should_depart == is_departing(entry)
+             ? MembershipChange{}
+             : MembershipChange{.departures = {{server, should_depart ? reason : ""}}};
 }
 
 /// Evicts one slow server, or starts or ends its departure.
@@ -123,12 +150,12 @@ std::optional<MembershipChange> plan_slow_server(const PoolEvidence& evidence,
     if (reason.empty() || !are_all_healthy) {
       continue;
     }
-    if (can_evict_voluntarily(map, server, spaces)) {
-      return MembershipChange{.evictions = {{server, reason, /*is_voluntary=*/true}}};
+    MembershipChange step = plan_slow_step(evidence, server, reason, spaces);
+    if (!step.evictions.empty()) {
+      return step;
     }
-    if (const bool can_leave = can_depart(map, server, spaces);
-        !departure && can_leave != is_departing(entry)) {
-      departure = {.departures = {{server, can_leave ? reason : ""}}};
+    if (!departure && !step.is_empty()) {
+      departure = std::move(step);
     }
   }
   return departure;
@@ -168,6 +195,12 @@ void add_entry_updates(const PoolEvidence& evidence, MembershipChange& change) {
     if (report.resets_eviction_count() && entry.eviction_count() > 0) {
       change.stable_servers.push_back(server);
     }
+    for (const ServerId peer : report.failed_absent_servers()) {
+      if (peer < evidence.get_server_count() &&
+          is_out_on_leave(evidence.get_map().servers(static_cast<int>(peer)))) {
+        change.ended_leaves.push_back(peer);
+      }
+    }
     for (const ServerId peer : report.reconnected_servers()) {
       if (std::ranges::count(entry.unreachable_servers(), peer) > 0) {
         change.reconnections.emplace_back(server, peer);
@@ -191,7 +224,7 @@ MembershipChange plan_servers(const PoolEvidence& evidence, const PoolReports& r
   evict_faulty_devices(evidence, evictions);
   MembershipChange change = admit_candidates(evidence, std::move(evictions));
   if (change.is_empty()) {
-    change.leaves = plan_leaves(evidence);
+    change.planned_restarts = plan_restarts(evidence);
   }
   if (!change.is_empty()) {
     return change;

@@ -23,19 +23,21 @@ void PlannedStop::start(Task on_ready) {
 }
 
 void PlannedStop::add_leave_request(pb::MembershipReport& report) {
+  report.clear_slowness();
+  report.clear_leave_timeout_ms();
   if (is_decided_) {
     return;
   }
   const MapReplica& maps = context_.maps;
   const Duration timeout = context_.config.leave_timeout;
   Duration exit_delay{};
-  if (maps.has_joined() && is_on_leave(maps.get_own_entry())) {
+  if (maps.has_joined() && is_restarting(maps.get_own_entry())) {
     spdlog::info(
         "leaving for a planned restart; the rebuild starts in {} s",
         (maps.get_own_entry().leave_timeout_ms() - maps.get_own_entry().leave_time_ms()) / 1000);
     exit_delay = kExitDelay;
   } else if (maps.is_up() && timeout > 0s) {
-    const Result<> checked = check_leave(maps.get_map(), maps.get_own_id(), {});
+    const Result<> checked = check_planned_restart(maps.get_map(), maps.get_own_id(), {});
     if (checked && !report.has_device_fault()) {
       return report.set_leave_timeout_ms(timeout / 1ms);
     }

@@ -39,6 +39,31 @@ class SpeedComparison : public testing::Test {
   double peak_capacity = 75'000;
 };
 
+// The rates and delays are those of journal/where-the-time-goes.md.
+TEST_F(SpeedComparison, InALargePoolALateServerLeavesUnlessItsWorkExplainsTheDelay) {
+  const RecentDelays delays{.probe_seconds = 0.4};
+  peers.set_device_seconds(0.01);
+  set_current_rates(10'581, 10'581, 4900);
+  EXPECT_FALSE(diagnose_lateness(own, peers, delays));
+  *own.mutable_current() = make_throughput(5760, 5760, 4900);
+  EXPECT_TRUE(diagnose_lateness(own, peers, delays));
+  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.041}));
+  own.mutable_current()->set_written_units(6500);
+  EXPECT_FALSE(diagnose_lateness(own, peers, delays));
+}
+
+TEST_F(SpeedComparison, InALargePoolLongPausesCountUnlessThePeersShareThemOrTheServerIsHot) {
+  const RecentDelays delays{.pause_wait_seconds = 0.07};
+  own.set_late_time_share(0.4);
+  EXPECT_TRUE(diagnose_lateness(own, peers, delays));
+  EXPECT_FALSE(diagnose_lateness(own, peers, {.pause_wait_seconds = 0.01}));
+  pb::SpeedReport paused_peers = peers;
+  paused_peers.set_late_time_share(0.25);
+  EXPECT_FALSE(diagnose_lateness(own, paused_peers, delays));
+  own.mutable_current()->set_requests(6000);
+  EXPECT_FALSE(diagnose_lateness(own, peers, delays));
+}
+
 TEST_F(SpeedComparison, ALateServerWithAFifthOfTheThroughputIsTooSlow) {
   own.set_network_seconds(0.09);
   EXPECT_EQ(get_reason(), "");

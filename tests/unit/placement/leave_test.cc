@@ -31,11 +31,11 @@ class Leaves : public testing::Test {
 
   void start_leave_of(ServerId server) {
     ASSERT_EQ(get_refusal(server), "");
-    map = change_membership(map, {.leaves = {{server, kTimeoutMs}}});
+    map = change_membership(map, {.planned_restarts = {{server, kTimeoutMs}}});
   }
 
   std::string get_refusal(ServerId server) const {
-    const Result<> checked = check_leave(map, server, {});
+    const Result<> checked = check_planned_restart(map, server, {});
     return checked ? "" : checked.error().message;
   }
 
@@ -76,7 +76,7 @@ TEST_F(Leaves, EachGroupKeepsACompleteCopyAndASecondServer) {
   create_pool("ab");
   EXPECT_THAT(get_refusal(0), HasSubstr("no second server"));
   create_pool("abcd");
-  EXPECT_FALSE(check_leave(map, 0, std::array{ServerId{1}}));
+  EXPECT_FALSE(check_planned_restart(map, 0, std::array{ServerId{1}}));
   start_leave_of(0);
   EXPECT_THAT(get_refusal(1), HasSubstr("no complete copy"));
 }

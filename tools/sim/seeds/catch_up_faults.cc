@@ -87,7 +87,7 @@ void FaultInjector::fail_servers_in_turn() {
     // The server then runs, but has not rejoined at the next failure. A host's crash with it would
     // make a true dispute possible.
     const bool stays_out = count == 2 && random_.generate_bool(0.4);
-    if (count > 1 && has_leaves() && random_.generate_bool(0.7)) {
+    if (count > 1 && has_leaves_ && random_.generate_bool(0.7)) {
       server.terminate();
       cluster_.wait_until([&] { return !server.is_running(); });
     } else {

@@ -8,11 +8,12 @@
 namespace flowdisk::sim {
 
 FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Counters& counters,
-                             bool is_single)
+                             bool is_single, bool has_leaves)
     : cluster_(cluster),
       guests_(guests),
       counters_(counters),
       is_single_(is_single),
+      has_leaves_(has_leaves),
       process_(cluster.get_simulation(), "fault"),
       random_(process_.generate_random()),
       max_interval_(choose_duration(600ms, 4s)),
@@ -69,7 +70,7 @@ FaultInjector::FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Co
       return !(is_single_ && kind.is_outage) && random_.generate_bool(0.5);
     });
   }
-  if (has_leaves()) {
+  if (has_leaves_) {
     kinds_.push_back({kPlannedStop, &FaultInjector::reboot_servers, 20});
   }
   burst_timer_.start_after(random_.generate_duration({0s, max_interval_}));

@@ -18,8 +18,9 @@ namespace flowdisk::sim {
 class FaultInjector {
  public:
   /// With `is_single`, there is one fault that leaves a path and a replica, and it lasts.
-  FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Counters& counters,
-                bool is_single);
+  /// `has_leaves` adds planned stops, and enables the two final steps with a leave.
+  FaultInjector(SimCluster& cluster, std::vector<Guest>& guests, Counters& counters, bool is_single,
+                bool has_leaves);
 
   /// May bring the next fault forward, into the recovery that the map change starts.
   void handle_map_change(const pb::ClusterMap& previous);
@@ -35,6 +36,9 @@ class FaultInjector {
   /// Follows `heal_faults`. A server goes on leave, and returns with an old image or an empty
   /// device while a partner is down. Returns false if it has not done so.
   bool roll_back_during_leave();
+  /// Follows `heal_faults`. One or two servers become slow, and nodes crash during their leaves.
+  /// Returns false if it has not done so.
+  bool crash_during_slow_leaves();
   const FaultExcuses& get_excuses() const { return excuses_; }
   /// Returns what the faults' own checks have found.
   const std::vector<std::string>& get_violations() const { return violations_; }
@@ -105,9 +109,9 @@ class FaultInjector {
   bool reconnect_client();
   bool fail_state_file();
 
-  bool has_leaves() const { return cluster_.get_options().server.leave_timeout > 0s; }
   bool reboot_servers();
   bool is_pool_balanced() const;
+  void run_bursts();
 
   bool stall_synchronizations();
   /// Returns a server that a group with fewer than two complete members needs, or null.
@@ -166,6 +170,7 @@ class FaultInjector {
   std::vector<Guest>& guests_;
   Counters& counters_;
   bool is_single_;
+  bool has_leaves_;
   SimProcess process_;
   Random random_;
   std::vector<FaultKind> kinds_;

@@ -1,4 +1,4 @@
-// The planned stops of a `FaultInjector`.
+// The faults of a `FaultInjector` that start leaves, and those that hit them.
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -42,19 +42,20 @@ bool FaultInjector::reboot_servers() {
                        });
 }
 
+void FaultInjector::run_bursts() {
+  do {
+    std::ranges::for_each(guests_, &Guest::submit_burst);
+    cluster_.run_for(choose_duration(1ms, 3s));
+  } while (random_.generate_bool(0.5));
+}
+
 bool FaultInjector::roll_back_during_leave() {
-  if (!has_leaves() || random_.generate_bool(0.5) || corrupted_server_ != nullptr ||
+  if (!has_leaves_ || random_.generate_bool(0.5) || corrupted_server_ != nullptr ||
       !cluster_.wait_until([this] { return is_pool_balanced(); })) {
     return false;
   }
   is_verifying_image_ = false;
   std::ranges::for_each(guests_, &Guest::start_workload);
-  const auto run_bursts = [this] {
-    do {
-      std::ranges::for_each(guests_, &Guest::submit_burst);
-      cluster_.run_for(choose_duration(1ms, 3s));
-    } while (random_.generate_bool(0.5));
-  };
   const pb::Group group = random_.choose_element(cluster_.get_map().groups());
   const int member_index = random_.generate_bool(0.5) ? 0 : 1;
   ServerNode& server = cluster_.get_server(group.members(member_index).server());
@@ -86,6 +87,43 @@ bool FaultInjector::roll_back_during_leave() {
   cluster_.run_for(choose_duration(1ms, 8s));
   partner.start();
   return_last_copies();
+  return true;
+}
+
+bool FaultInjector::crash_during_slow_leaves() {
+  if (!has_leaves_ || random_.generate_bool(0.5) ||
+      !cluster_.wait_until([this] { return is_pool_balanced(); })) {
+    return false;
+  }
+  is_verifying_image_ = false;
+  std::ranges::for_each(guests_, &Guest::start_workload);
+  Simulation& simulation = cluster_.get_simulation();
+  for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
+    const pb::ClusterMap& map = cluster_.get_map();
+    const ServerId id =
+        random_.choose_element(random_.choose_element(map.groups()).members()).server();
+    const std::string& name = cluster_.get_server(id).get_name();
+    spdlog::info("{} is starved of CPU time", name);
+    simulation.set_cpu_options(name,
+                               {.speed = 1, .steal_fraction = 0.8, .steal_pause = {50ms, 100ms}});
+    cluster_.wait_until([&] { return is_on_leave(map.servers(static_cast<int>(id))); }, 5s);
+    run_bursts();
+  }
+  for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
+    if (random_.generate_bool(0.15)) {
+      cut_pool_power();
+    } else if (random_.generate_bool(0.3)) {
+      random_.generate_bool(0.5) ? crash_server() : reboot_servers();
+    } else {
+      ServerNode* server = choose_needed_server();
+      crash_node(server != nullptr ? *server : choose_server());
+    }
+    run_bursts();
+  }
+  for (const ServerNode* server : cluster_.get_servers()) {
+    simulation.set_cpu_options(server->get_name(), {});
+  }
+  heal_faults();
   return true;
 }
 

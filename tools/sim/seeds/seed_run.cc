@@ -25,6 +25,8 @@ constexpr Duration kProgressTimeout = from_seconds(check::kMaxStallSeconds);
 constexpr Duration kReplicationTimeout = 600s;
 constexpr uint64_t kDeviceBytes = 16 * kMiB;
 
+bool has_leaves(uint64_t seed) { return seed % kLeaveSeedPeriod >= kLeaveSeedOffset; }
+
 ClusterOptions choose_cluster(Random& random, uint64_t seed) {
   const auto choose_count = [&](uint32_t minimum, uint32_t maximum) {
     return static_cast<uint32_t>(random.generate_between(minimum, maximum));
@@ -60,9 +62,7 @@ ClusterOptions choose_cluster(Random& random, uint64_t seed) {
     options.metadata.call_cost = 100us * choose_count(1, 10);
     options.metadata.kibibyte_cost = 50us;
   }
-  // Without a timeout, the `FaultInjector` has no planned stops.
-  options.server.leave_timeout = 0s;
-  if (seed % kLeaveSeedPeriod >= kLeaveSeedOffset) {
+  if (has_leaves(seed)) {
     options.server.leave_timeout = random.generate_bool(0.3) ? 1s * choose_count(1, 8) : 15min;
   }
   if (seed % 5 == 0) {
@@ -100,6 +100,7 @@ class SeedRun {
   explicit SeedRun(uint64_t seed)
       : random_(seed),
         cluster_(choose_index(choose_cluster(random_, seed), seed)),
+        has_leaves_(has_leaves(seed)),
         has_migrations_(seed >= kFirstMigrationSeed && (seed < kFirstIndexSeed || seed % 4 >= 2)) {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       guests_.emplace_back(cluster_, random_.generate());
@@ -115,7 +116,8 @@ class SeedRun {
     }
     const bool is_single_fault = filler_ == nullptr && random_.generate_bool(0.15);
     const bool is_catch_up = filler_ == nullptr && !is_single_fault && random_.generate_bool(0.15);
-    injector_.emplace(cluster_, guests_, result_.counters, is_single_fault || is_catch_up);
+    injector_.emplace(cluster_, guests_, result_.counters, is_single_fault || is_catch_up,
+                      has_leaves_);
     cluster_.on_map_change = [&](const pb::ClusterMap& previous) {
       count_map_change(previous);
       injector_->handle_map_change(previous);
@@ -141,12 +143,16 @@ class SeedRun {
       }
       check_safety();
     }
-    if (filler_ == nullptr && result_.violations.empty() && injector_->roll_back_during_leave()) {
-      ++result_.counters[Counter::kLeaveRollbackRuns];
-      if (check_progress()) {
-        check_final_contents();
+    for (const auto& [counter, inject] :
+         {std::pair(Counter::kLeaveRollbackRuns, &FaultInjector::roll_back_during_leave),
+          std::pair(Counter::kSlowLeaveRuns, &FaultInjector::crash_during_slow_leaves)}) {
+      if (filler_ == nullptr && result_.violations.empty() && (*injector_.*inject)()) {
+        ++result_.counters[counter];
+        if (check_progress()) {
+          check_final_contents();
+        }
+        check_safety();
       }
-      check_safety();
     }
     for (const Guest& guest : guests_) {
       check_replies(guest.get_disk().get_record());
@@ -224,10 +230,11 @@ class SeedRun {
       if (previous.servers(index).is_up() && is_out_voluntarily(map.servers(index))) {
         ++result_.counters[Counter::kVoluntaryEvictions];
       }
-      if (is_on_leave(previous.servers(index)) != is_on_leave(map.servers(index)) &&
-          !map.servers(index).is_up()) {
-        ++result_.counters[is_on_leave(map.servers(index)) ? Counter::kLeaves
-                                                           : Counter::kExpiredLeaves];
+      const pb::ServerEntry& entry = map.servers(index);
+      if (is_on_leave(entry) && !is_on_leave(previous.servers(index))) {
+        ++result_.counters[entry.is_up() ? Counter::kPartialLeaves : Counter::kLeaves];
+      } else if (!is_on_leave(entry) && is_on_leave(previous.servers(index)) && !entry.is_up()) {
+        ++result_.counters[Counter::kExpiredLeaves];
       }
     }
     for (int index = 0; index < map.groups_size(); ++index) {
@@ -383,6 +390,7 @@ class SeedRun {
 
   Random random_;
   SimCluster cluster_;
+  const bool has_leaves_;
   const bool has_migrations_;
   std::vector<Guest> guests_;
   SimDisk* filler_ = nullptr;

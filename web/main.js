@@ -32,7 +32,7 @@ let renderedView = '';
 let olderEventsKey = null;
 
 function chooseDisk(rows) {
-  const candidates = rows.filter((row) => row.status === rows[0].status).map((row) => row.disk);
+  const candidates = rows.filter((row) => row.status === rows[0].status).map((row) => row.name);
   return candidates.includes(shownDisk) ? shownDisk : candidates[0];
 }
 
@@ -44,7 +44,7 @@ async function fetchDiskRows({search, status}) {
     status === 'detached' ? [] : fetchItems('flows', {...query, order: 'attention', status}),
     hasDetached ? fetchItems('disks', {...query, state: 'detached'}) : [],
   ]);
-  return [...flows, ...disks.map((disk) => ({...disk, disk: disk.name, status: 'detached'}))];
+  return [...flows, ...disks.map((disk) => ({...disk, status: 'detached'}))];
 }
 
 async function fetchSnapshot(view) {

@@ -96,7 +96,7 @@ export function renderPoolChart(history) {
 
 /** `history` is null if there is no flow to show. */
 export function renderFlowChart(history) {
-  document.getElementById('flow-name').textContent = history ? history.flow.disk : 'No flow';
+  document.getElementById('flow-name').textContent = history ? history.flow.name : 'No flow';
   if (!history) {
     document.getElementById('flow-chart').replaceChildren();
     return;

@@ -78,7 +78,7 @@ function describeHost({host, path}) {
 /** A row is a flow, or a disk with the status `detached`. */
 export function renderFlows(flows) {
   const columns = [
-    ['Disk', (flow) => createDiskButton(flow.disk)],
+    ['Disk', (flow) => createDiskButton(flow.name)],
     ['Status', (flow) => createBadge(flow.status)],
     ['Reason', (flow) => formatReason(flow.reason || 'none', flow.cause_node)],
     defineCountColumn('IOPS', 'iops'),
@@ -93,7 +93,7 @@ export function renderFlows(flows) {
     ['Policy', describePolicy],
     ['Host', describeHost],
   ];
-  renderTable('flows', columns, flows, (flow) => flow.disk);
+  renderTable('flows', columns, flows, (flow) => flow.name);
 }
 
 export function renderServers(servers) {

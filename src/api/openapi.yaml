@@ -226,6 +226,119 @@ paths:
                 required: [items]
                 properties: {items: {type: array, items: {$ref: "#/components/schemas/Export"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/disks/{name}/space:
+    parameters: [{$ref: "#/components/parameters/Name"}]
+    get:
+      summary: Count the data of a disk and its snapshots. Answers 409 while a group has no full copy, and before an upgrade is finalized.
+      responses:
+        "200":
+          description: The bytes of one copy. A clone's exclude those of its origin.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [used_bytes], properties: {used_bytes: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/enable:
+    post:
+      summary: Allow snapshots in this pool. It cannot be undone, and needs a finalized upgrade.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots:
+    get:
+      summary: List snapshots by disk, the oldest first.
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/After"
+        - {name: disk, in: query, schema: {type: string}}
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Take a snapshot of each of up to 20,000 disks, or of none. The attached disks of one host share an instant.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [snapshots], properties: {snapshots: {type: array, items: {type: string, description: DISK@NAME}}}}
+      responses:
+        "201":
+          description: All were taken. There is a `warning` if the disks are on several hosts.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [created_count], properties: {created_count: {type: integer}, warning: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    get:
+      summary: Show a snapshot.
+      responses:
+        "200": {description: The snapshot., content: {application/json: {schema: {$ref: "#/components/schemas/Snapshot"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Delete a snapshot that no attachment uses. Its clones keep their data.
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}/space:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    get:
+      summary: Count the data that only this snapshot and its clones hold.
+      description: The servers read the index beneath what has changed since the snapshot. Fails if that takes over 9 s.
+      responses:
+        "200":
+          description: The bytes of one copy. Without clones, a deletion frees them.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [exclusive_bytes]
+                properties:
+                  exclusive_bytes: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}/rollback:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    post:
+      summary: Give the detached disk the snapshot's contents and size. It gets a new `id`, and keeps all its snapshots.
+      responses:
+        "200": {$ref: "#/components/responses/Disk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}/attach:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    post:
+      summary: Export a snapshot read-only on a host, as a flow of its own. Repeating the request changes only the policy.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotAttachment"}}}}
+      responses:
+        "200": {description: The export., content: {application/json: {schema: {$ref: "#/components/schemas/Export"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/snapshots/{name}/detach:
+    parameters: [{$ref: "#/components/parameters/SnapshotName"}]
+    post:
+      summary: End a snapshot's export on a host.
+      description: Answers 409 while the export has a client, or its host does not answer.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}}}
+      responses:
+        "200": {$ref: "#/components/responses/Empty"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/bulk/attach-snapshots:
+    post:
+      summary: Attach up to 20,000 snapshots. One invalid entry refuses them all.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [attachments], properties: {attachments: {type: array, items: {$ref: "#/components/schemas/BulkSnapshotAttachment"}}}}
+      responses:
+        "200":
+          description: The exports, in the order of the request.
+          content:
+            application/json:
+              schema: {type: object, additionalProperties: false, required: [items], properties: {items: {type: array, items: {$ref: "#/components/schemas/Export"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/orphans:
     get:
       summary: List the data that a metadata restore has left without a disk, by the disk's identifier.
@@ -571,6 +684,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
 components:
   parameters:
+    SnapshotName: {name: name, in: path, required: true, description: DISK@NAME, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}@[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}}
     Name: {name: name, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$"}}
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 5000, default: 1000}}
     After: {name: after, in: query, description: "`next` of the previous page.", schema: {type: string}}
@@ -767,10 +881,11 @@ components:
     DiskCreation:
       type: object
       additionalProperties: false
-      required: [name, size_bytes]
+      required: [name]
       properties:
         name: {type: string}
-        size_bytes: {type: integer, description: A multiple of 512 up to 256 TiB.}
+        from: {type: string, description: "DISK@NAME: the disk is a clone of this snapshot."}
+        size_bytes: {type: integer, description: "A multiple of 512 up to 256 TiB. Optional for a clone, and at least the snapshot's size."}
         reservation: {type: integer}
         limit: {type: integer}
         bandwidth: {type: integer, description: Bytes per second.}
@@ -796,6 +911,8 @@ components:
         name: {type: string}
         id: {type: string}
         size_bytes: {type: integer}
+        origin: {type: string, nullable: true, description: "The snapshot of which it is a clone, or to which it was rolled back: DISK@NAME, or its `id` once it is deleted."}
+        snapshot_count: {type: integer}
         reservation: {type: integer}
         limit: {type: integer}
         bandwidth: {type: integer}
@@ -821,6 +938,65 @@ components:
               client_count: {type: integer, nullable: true, description: Open connections on both sockets.}
               nbd_uri: {type: string, nullable: true}
               vhost_user_socket: {type: string, nullable: true}
+    Protocol: {type: string, enum: [nbd, vhost-user], default: nbd, description: Every export has both sockets. `vhost-user` makes it an error if the host's agent is too old for that.}
+    Snapshot:
+      type: object
+      additionalProperties: false
+      required: [snapshot, disk, name, id, size_bytes, time, hosts, exports]
+      properties:
+        snapshot: {type: string, description: DISK@NAME}
+        disk: {type: string}
+        name: {type: string}
+        id: {type: string}
+        size_bytes: {type: integer}
+        time: {type: string, format: date-time, nullable: true, description: Null if a metadata restore has recovered it.}
+        hosts: {type: array, items: {type: string}}
+        exports:
+          type: array
+          description: One for each of `hosts`. A value is null while the host has not reported it.
+          items:
+            type: object
+            additionalProperties: false
+            required: [host, since, client_count, nbd_uri]
+            properties:
+              host: {type: string}
+              since: {type: string, nullable: true}
+              client_count: {type: integer, nullable: true}
+              nbd_uri: {type: string, nullable: true}
+    SnapshotPage:
+      type: object
+      additionalProperties: false
+      required: [items, next]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/Snapshot"}}
+        next: {type: string, nullable: true}
+    SnapshotAttachment:
+      type: object
+      additionalProperties: false
+      required: [host]
+      properties:
+        host: {type: string}
+        since: {type: string, description: "The NAME of another snapshot of the disk. The export gets the NBD metadata context `qemu:dirty-bitmap:NAME`."}
+        reservation: {type: integer}
+        limit: {type: integer}
+        bandwidth: {type: integer}
+        weight: {type: integer}
+        policy: {type: string, description: A named policy instead of the four rates.}
+        allow_overcommit: {type: boolean}
+    BulkSnapshotAttachment:
+      type: object
+      additionalProperties: false
+      required: [snapshot, host]
+      properties:
+        snapshot: {type: string, description: DISK@NAME}
+        host: {type: string}
+        since: {type: string}
+        reservation: {type: integer}
+        limit: {type: integer}
+        bandwidth: {type: integer}
+        weight: {type: integer}
+        policy: {type: string}
+        allow_overcommit: {type: boolean}
     Protocol: {type: string, enum: [nbd, vhost-user], default: nbd, description: Every export has both sockets. `vhost-user` makes it an error if the host's agent is too old for that.}
     Export:
       type: object
@@ -848,7 +1024,8 @@ components:
       additionalProperties: false
       required: [disk, host, status, reason, cause_node, path, iops, device_iops, bytes_per_second, wait_seconds, failed_requests, latency, reservation, limit, bandwidth, weight, policy, policy_state]
       properties:
-        disk: {type: string}
+        name: {type: string, description: "Unique: the disk's name, or DISK@NAME@HOST for a snapshot. It selects the flow's history, latency and diagnosis."}
+        disk: {type: string, description: The disk's name or DISK@NAME.}
         host: {type: string}
         status: {type: string, enum: [ok, idle, unmet, failing, unknown]}
         reason:
@@ -876,7 +1053,7 @@ components:
       properties:
         sequence: {type: integer}
         time: {type: string, format: date-time}
-        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, data_unreadable, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed, requests_failed]}
+        type: {type: string, enum: [reservation_unmet, reservation_unknown, server_down, server_up, data_unreadable, leader_elected, disk_force_attached, certificate_expiring, upgrade_finalized, disk_created, disk_changed, disk_attached, disk_detached, disk_deleted, disk_recovered, disk_purged, policy_changed, snapshot_created, snapshot_deleted, snapshot_attached, snapshot_detached, disk_rolled_back, requests_failed]}
         disk: {type: string, nullable: true}
         node: {type: string}
         message: {type: string}

@@ -74,6 +74,20 @@ const std::string& Arguments::get_name(const std::string& name) const {
   return get_string(name);
 }
 
+const std::string& Arguments::get_snapshot_name(const std::string& name) const {
+  const std::string& text = get_string(name);
+  const size_t separator = text.find('@');
+  if (separator == std::string::npos) {
+    fail(name, "expected a disk's name, '@' and a snapshot's name");
+  }
+  for (const std::string& part : {text.substr(0, separator), text.substr(separator + 1)}) {
+    if (const auto valid = validate_name(part); !valid) {
+      fail(name, valid.error().message + ", on each side of '@'");
+    }
+  }
+  return text;
+}
+
 const std::string& Arguments::get_choice(const std::string& name,
                                          const std::vector<std::string>& choices) const {
   if (std::ranges::count(choices, get_string(name)) == 0) {

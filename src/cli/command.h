@@ -40,6 +40,8 @@ class Arguments {
   uint64_t get_parsed(const std::string& name, Result<uint64_t> (*parse)(std::string_view)) const;
   /// Returns the name of a disk, policy or node, which is safe as a segment of a URL's path.
   const std::string& get_name(const std::string& name = "NAME") const;
+  /// Returns DISK@NAME, which is safe in the same way.
+  const std::string& get_snapshot_name(const std::string& name = "DISK@NAME") const;
   const std::string& get_choice(const std::string& name,
                                 const std::vector<std::string>& choices) const;
 

@@ -19,10 +19,15 @@ Command create_node_command();
 Command create_orphan_command();
 Command create_policy_command();
 Command create_revocation_command();
+Command create_snapshot_command();
 Command create_status_command();
 Command create_top_command();
 Command create_upgrade_command();
 Command create_wait_command();
+
+/// Subcommands of "snapshot" and of "disk".
+Command create_export_command();
+Command create_import_command();
 
 /// The command runs a node of `role` unless one of `subcommands` is given.
 Command create_role_command(NodeRole role, std::vector<Command> subcommands = {});

@@ -4,8 +4,8 @@
 #include "cli/commands.h"
 #include "cli/latency_output.h"
 #include "cli/output.h"
+#include "cli/rate_options.h"
 #include "config/failure.h"
-#include "config/values.h"
 
 namespace flowdisk {
 namespace {
@@ -13,48 +13,10 @@ namespace {
 using enum Parameter::Kind;
 
 const Parameter kSizeOption{"--size", "Size, such as 100G", kRequired};
-const Parameter kPolicyOption{"--policy", "A named policy instead of the rate options"};
-const Parameter kOvercommitFlag{"--allow-overcommit",
-                                "Accept reservations past 90% of the measured capacity", kFlag};
 
-std::vector<Parameter> append_rate_options(std::vector<Parameter> parameters) {
-  parameters.insert(parameters.end(),
-                    {{"--reservation", "Guaranteed IOPS, in units of 8 KiB"},
-                     {"--limit", "Maximum IOPS, in units of 8 KiB; 0 means none"},
-                     {"--bandwidth", "Maximum bytes per second, such as 200M; 0 means none"},
-                     {"--weight", "Share of the surplus, from 1 to 10000; 100 by default"},
-                     kOvercommitFlag,
-                     kJsonFlag});
-  return parameters;
-}
-
-void print_warning(const Document& reply) {
-  if (reply.contains("warning")) {
-    fmt::print(stderr, "flowdisk: warning: {}\n", format_value(reply.at("warning")));
-  }
-}
-
-/// Adds the given policy options to `body` and sends it.
 void send_rates(const Arguments& arguments, const std::string& method, const std::string& path,
                 Document body = Document::object()) {
-  for (const std::string key : {"reservation", "limit", "weight"}) {
-    if (arguments.contains("--" + key)) {
-      body[key] = arguments.get_parsed("--" + key, parse_rate);
-    }
-  }
-  if (arguments.contains("--bandwidth")) {
-    body["bandwidth"] = arguments.get_parsed("--bandwidth", parse_bandwidth);
-  }
-  if (arguments.contains("--policy")) {
-    body["policy"] = arguments.get_name("--policy");
-  }
-  if (body.empty()) {
-    arguments.fail("NAME", "expected an option to change, such as --reservation or --limit");
-  }
-  body["allow_overcommit"] = arguments.contains("--allow-overcommit");
-  const Document result = ApiClient(arguments).send_request(method, path, body);
-  print_warning(result);
-  print_result(arguments, result, "");
+  print_result(arguments, send_with_rates(arguments, method, path, std::move(body)), "");
 }
 
 Document send_disk_action(const Arguments& arguments, const std::string& action,
@@ -64,9 +26,28 @@ Document send_disk_action(const Arguments& arguments, const std::string& action,
 }
 
 void create_disk(const Arguments& arguments) {
-  send_rates(arguments, "POST", "/v1/disks",
-             {{"name", arguments.get_name()},
-              {"size_bytes", arguments.get_size("--size", kSectorBytes, kMaxDiskBytes)}});
+  Document body{{"name", arguments.get_name()}};
+  if (arguments.contains("--from")) {
+    body["from"] = arguments.get_snapshot_name("--from");
+  }
+  if (arguments.contains("--size") || !arguments.contains("--from")) {
+    body["size_bytes"] = arguments.get_size("--size", kSectorBytes, kMaxDiskBytes);
+  }
+  send_rates(arguments, "POST", "/v1/disks", body);
+}
+
+Command create_disk_show_command(const Columns& columns) {
+  Command command = create_show_command("/v1/disks", columns);
+  command.run = [columns](const Arguments& arguments) {
+    ApiClient client(arguments);
+    const std::string path = "/v1/disks/" + arguments.get_name();
+    Document disk = client.get_resource(path);
+    // The rest must be available while a group is not.
+    const Result<std::string> space = client.try_request("GET", path + "/space");
+    disk["used_bytes"] = space ? Document::parse(*space).at("used_bytes") : Document();
+    print_result(arguments, disk, format_details(disk, columns));
+  };
+  return command;
 }
 
 void set_disk_policy(const Arguments& arguments) {
@@ -175,7 +156,10 @@ Command create_disk_command() {
                                                {"HOST", "host"},
                                                {"POLICY", "policy"}});
   Columns details = columns;
-  details.insert(details.end(), {{"STANDBY HOST", "standby_host"},
+  details.insert(details.end(), {{"USED", "used_bytes", format_bytes},
+                                 {"ORIGIN", "origin"},
+                                 {"SNAPSHOTS", "snapshot_count"},
+                                 {"STANDBY HOST", "standby_host"},
                                  {"FENCED HOSTS", "fenced_hosts"},
                                  {"NBD URI", "nbd_uri"},
                                  {"EXPORTS", "exports", format_exports}});
@@ -183,8 +167,13 @@ Command create_disk_command() {
       .name = "disk",
       .description = "Manage disks",
       .subcommands = {
-          {"create", "Create a thin disk",
-           append_rate_options({kNameParameter, kSizeOption, kPolicyOption}), create_disk},
+          {"create", "Create a thin disk, or a clone of a snapshot",
+           append_rate_options(
+               {kNameParameter,
+                {"--size", "Size, such as 100G; a clone has at least its snapshot's"},
+                {"--from", "The snapshot to clone, as DISK@NAME"},
+                kPolicyOption}),
+           create_disk},
           {"set-policy", "Change the rates; omitted ones keep their values",
            append_rate_options({kNameParameter,
                                 kPolicyOption,
@@ -218,7 +207,8 @@ Command create_disk_command() {
           create_delete_command("purge", "Free the space of a deleted disk, by its name or id",
                                 "/v1/deleted-disks"),
           create_deleted_list_command(),
-          create_show_command("/v1/disks", details),
+          create_import_command(),
+          create_disk_show_command(details),
           create_list_command("/v1/disks", columns),
           create_diagnose_command(),
       }};

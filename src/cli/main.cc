@@ -14,6 +14,7 @@ Command create_root_command() {
           create_status_command(),
           create_top_command(),
           create_disk_command(),
+          create_snapshot_command(),
           create_policy_command(),
           create_flow_command(),
           create_event_command(),

@@ -55,7 +55,9 @@ std::string format_value(const Document& value) {
   return value.is_string() ? replace_control_characters(value) : value.dump();
 }
 
-std::string format_bytes(const Document& value) { return format_size(value); }
+std::string format_bytes(const Document& value) {
+  return value.is_null() ? "-" : format_size(value);
+}
 
 std::string format_optional_rate(const Document& value) {
   return value == 0 ? "-" : format_value(value);
@@ -173,15 +175,19 @@ Command create_list_command(const std::string& path, const Columns& columns,
   return {"list", "List the " + Path(path).filename().string(), filters, list_items};
 }
 
+std::string format_details(const Document& item, const Columns& columns) {
+  std::string text;
+  for (const Column& column : columns) {
+    text += fmt::format("{:<13}{}\n", absl::AsciiStrToLower(column.heading),
+                        column.format(item.value(column.key, Document())));
+  }
+  return text;
+}
+
 Command create_show_command(const std::string& path, const Columns& columns) {
   const auto show_item = [=](const Arguments& arguments) {
     const Document item = ApiClient(arguments).get_resource(path + "/" + arguments.get_name());
-    std::string text;
-    for (const Column& column : columns) {
-      text += fmt::format("{:<13}{}\n", absl::AsciiStrToLower(column.heading),
-                          column.format(item.value(column.key, Document())));
-    }
-    print_result(arguments, item, text);
+    print_result(arguments, item, format_details(item, columns));
   };
   return {"show", "Show one by name", {kNameParameter, kJsonFlag}, show_item};
 }

@@ -11,6 +11,8 @@ namespace flowdisk {
 inline const Parameter kJsonFlag{"--json", "Print JSON", Parameter::Kind::kFlag};
 inline const Parameter kNameParameter{"NAME", "Letters, digits, '.', '_' and '-'",
                                       Parameter::Kind::kRequired};
+inline const Parameter kSnapshotParameter{"DISK@NAME", "A disk and the name of its snapshot",
+                                          Parameter::Kind::kRequired};
 
 /// Rounds a number. Null gives "-".
 std::string format_value(const Document& value);
@@ -29,6 +31,8 @@ struct Column {
 using Columns = std::vector<Column>;
 
 std::string format_table(const Document& items, const Columns& columns);
+/// One line for each of `columns`.
+std::string format_details(const Document& item, const Columns& columns);
 /// For the API's `Status` object.
 std::string format_status(const Document& status);
 

@@ -70,6 +70,8 @@ class AttachedDisk {
   }
   /// Call it before the export ends.
   void forget_clients();
+  /// Returns null unless the disk has a session under `attach_epoch` that it keeps.
+  DiskSession* find_session(uint32_t attach_epoch) const;
   const pb::StoredDisk& get_stored_state();
   /// Returns the status that holds once this object is destroyed.
   pb::AttachmentStatus make_release_status() const;

@@ -4,11 +4,13 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <set>
 
 #include "host/attached_disk.h"
 #include "host/replay_handover.h"
+#include "replication/joint_freeze.h"
 
 namespace flowdisk::host {
 
@@ -26,6 +28,8 @@ class DiskTable {
   void report_statuses();
   /// Applies each change as a task of `HostContext::pacer`.
   void apply_update(const pb::AttachmentUpdate& update);
+  /// Answers the manager.
+  void freeze_layers(const pb::FreezeRequest& request);
   const DiskMap& get_disks() const { return disks_; }
   /// The latest first.
   const std::deque<pb::AttachmentStatus>& get_releases() const { return releases_; }
@@ -57,6 +61,7 @@ class DiskTable {
   bool is_report_due_ = false;
   bool is_flushing_ = false;
   Timer flush_timer_;
+  std::list<std::optional<JointFreeze>> freezes_;
   /// Guards the tasks of the updates since the latest complete one.
   std::optional<Lifetime> pending_updates_{std::in_place};
 };

@@ -182,6 +182,8 @@ class Agent final : public HostAgent {
       handover_.import_batch(message.released_writes());
     } else if (message.has_released_writes_acknowledgement()) {
       handover_.handle_acknowledgement(message.released_writes_acknowledgement());
+    } else if (message.has_freeze_request()) {
+      disks_.freeze_layers(message.freeze_request());
     } else if (message.has_grant_update()) {
       apply_grant(message.grant_update());
     } else if (message.has_event_acknowledgement()) {

@@ -31,9 +31,9 @@ Duration OwnershipLease::compute_remaining_lead(Duration worst_lead) {
          std::max(worst_lead - kReadLeaseWait, std::min(worst_lead, kMaxUnconfirmedLead));
 }
 
-OwnershipLease::OwnershipLease(EventLoop& loop, const PoolClient& pool, DiskId disk,
+OwnershipLease::OwnershipLease(EventLoop& loop, const PoolClient& pool,
                                Callback<void(IoResult)> on_probe_done)
-    : loop_(loop), pool_(pool), disk_(disk), on_probe_done_(std::move(on_probe_done)) {}
+    : loop_(loop), pool_(pool), on_probe_done_(std::move(on_probe_done)) {}
 
 void OwnershipLease::set_session(DiskSession& session) {
   session_ = &session;
@@ -58,7 +58,7 @@ bool OwnershipLease::ensure_valid(Duration lead, uint64_t offset) {
     return false;
   }
   const pb::ClusterMap& map = *pool_.get_map();
-  const Striping striping(disk_, map.groups_size(), map.stripe_bytes());
+  const Striping striping(session_->get_placement_seed(), map.groups_size(), map.stripe_bytes());
   const Striping::Location location = striping.locate_fragment({offset, kSectorBytes});
   // The probe overtakes the flow and the servers' due jobs. Either backlog may exceed `kDuration`,
   // and the lease would then expire before each reply.

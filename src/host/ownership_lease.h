@@ -13,8 +13,7 @@ class OwnershipLease {
   static Duration compute_remaining_lead(Duration worst_lead);
 
   /// `on_probe_done` receives the result of each probe.
-  OwnershipLease(EventLoop& loop, const PoolClient& pool, DiskId disk,
-                 Callback<void(IoResult)> on_probe_done);
+  OwnershipLease(EventLoop& loop, const PoolClient& pool, Callback<void(IoResult)> on_probe_done);
 
   /// `session` must be valid in each later call of `ensure_valid`. It replaces a destroyed one.
   void set_session(DiskSession& session);
@@ -28,7 +27,6 @@ class OwnershipLease {
  private:
   EventLoop& loop_;
   const PoolClient& pool_;
-  const DiskId disk_;
   Callback<void(IoResult)> on_probe_done_;
   DiskSession* session_ = nullptr;
   Time expiry_ = Time::min();

@@ -30,8 +30,8 @@ void RangeRunner::fail_requests(absl::FunctionRef<bool(const frontend::Request&)
   callbacks_.on_waiting_count(waiting_jobs_.size());
 }
 
-void RangeRunner::set_allocation_map(const AllocationMap* allocation_map) {
-  allocation_map_ = allocation_map;
+void RangeRunner::set_session(const DiskSession* session) {
+  session_ = session;
   for (Job& job : started_jobs_) {
     job.is_confirmed = false;
   }
@@ -39,8 +39,16 @@ void RangeRunner::set_allocation_map(const AllocationMap* allocation_map) {
 
 std::optional<Striping> RangeRunner::get_striping() const {
   const pb::ClusterMap* map = pool_.get_map();
-  return map != nullptr ? std::optional(Striping(disk_, map->groups_size(), map->stripe_bytes()))
-                        : std::nullopt;
+  return map != nullptr
+             ? std::optional(Striping(placement_seed_, map->groups_size(), map->stripe_bytes()))
+             : std::nullopt;
+}
+
+const AllocationMap* RangeRunner::find_map(const Job& job) const {
+  if (session_ == nullptr) {
+    return nullptr;
+  }
+  return job.request.lists_changes ? &session_->get_change_map() : &session_->get_allocation_map();
 }
 
 void RangeRunner::start_steps() {
@@ -93,7 +101,7 @@ bool RangeRunner::start_step(JobList::iterator job) {
   if (!job->plan || (job->plan->uses_allocation_map() && !job->is_confirmed)) {
     return start_query(job);
   }
-  const std::optional<RangeStep> step = job->plan->take_step(*pool_.get_map(), allocation_map_);
+  const std::optional<RangeStep> step = job->plan->take_step(*pool_.get_map(), find_map(*job));
   if (step) {
     submit_step(job, *step);
   }
@@ -103,7 +111,7 @@ bool RangeRunner::start_step(JobList::iterator job) {
 // A group whose in-doubt repair waits for space answers no query. The request must still reach its
 // other groups, because it may free that space.
 bool RangeRunner::start_query(JobList::iterator job) {
-  if (const auto query = job->plan ? job->plan->take_query(allocation_map_) : std::nullopt) {
+  if (const auto query = job->plan ? job->plan->take_query(find_map(*job)) : std::nullopt) {
     submit_step(job, *query);
     return true;
   }
@@ -122,7 +130,8 @@ bool RangeRunner::start_query(JobList::iterator job) {
   return true;
 }
 
-void RangeRunner::submit_step(JobList::iterator job, const RangeStep& step) {
+void RangeRunner::submit_step(JobList::iterator job, RangeStep step) {
+  step.flags |= job->request.lists_changes ? kIoFlagListChanges : 0;
   ++job->step_count;
   ++step_count_;
   callbacks_.submit_step(job->request, step,
@@ -159,8 +168,7 @@ void RangeRunner::send_reply(Job& job) {
     request.client->send_success(request, {});
     return;
   }
-  const BlockStatus status =
-      list_allocated_ranges(*get_striping(), *allocation_map_, request.range);
+  const BlockStatus status = list_allocated_ranges(*get_striping(), *find_map(job), request.range);
   // NBD allows a reply that describes only a prefix of the range.
   request.range.length = status.length;
   request.client->send_block_status(request, status.allocated_ranges);

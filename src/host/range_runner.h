@@ -25,15 +25,15 @@ class RangeRunner {
     Callback<void(size_t)> on_waiting_count;
   };
 
-  RangeRunner(const PoolClient& pool, DiskId disk, Callbacks callbacks)
-      : pool_(pool), disk_(disk), callbacks_(std::move(callbacks)) {}
+  RangeRunner(const PoolClient& pool, DiskId placement_seed, Callbacks callbacks)
+      : pool_(pool), placement_seed_(placement_seed), callbacks_(std::move(callbacks)) {}
 
   void submit(frontend::Request request);
   /// The requests that satisfy `predicate` start no more steps, and fail with `error`.
   void fail_requests(absl::FunctionRef<bool(const frontend::Request&)> predicate,
                      const Error& error);
-  /// Sets the map of the session that executes the steps, or null if there is none.
-  void set_allocation_map(const AllocationMap* allocation_map);
+  /// Sets the session that executes the steps, or null if there is none.
+  void set_session(const DiskSession* session);
 
  private:
   struct Job {
@@ -51,6 +51,8 @@ class RangeRunner {
   using JobList = std::list<Job>;
 
   std::optional<Striping> get_striping() const;
+  /// Returns the session's map that answers `job`, or null without a session.
+  const AllocationMap* find_map(const Job& job) const;
   /// Returns true if `job` may fill the window by itself.
   bool is_large(const Job& job) const;
   bool can_start(const Job& job) const;
@@ -61,14 +63,14 @@ class RangeRunner {
   bool start_step(JobList::iterator job);
   /// The same for a job that is not confirmed.
   bool start_query(JobList::iterator job);
-  void submit_step(JobList::iterator job, const RangeStep& step);
+  void submit_step(JobList::iterator job, RangeStep step);
   void complete_step(JobList::iterator job, const RangeStep& step, const Error* error);
   void send_reply(Job& job);
 
   const PoolClient& pool_;
-  const DiskId disk_;
+  const DiskId placement_seed_;
   Callbacks callbacks_;
-  const AllocationMap* allocation_map_ = nullptr;
+  const DiskSession* session_ = nullptr;
   JobList waiting_jobs_;
   /// Each has a step in the pipeline.
   JobList started_jobs_;

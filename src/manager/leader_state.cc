@@ -50,11 +50,13 @@ void LeaderState::handle_connected(const Identity& peer) {
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);
   } else if (peer.role == Role::kServer) {
+    snapshots.handle_disconnected(peer);
     orphans.schedule_scan(peer.name);
   }
 }
 
 void LeaderState::handle_disconnected(const Identity& peer) {
+  snapshots.handle_disconnected(peer);
   if (peer.role != Role::kHost) {
     return;
   }
@@ -110,6 +112,14 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (peer.role == Role::kServer && message.has_orphan_report()) {
     orphans.handle_report(peer.name, message.orphan_report());
     reconciler.handle_orphan_report(message.orphan_report());
+  } else if (peer.role == Role::kServer && message.has_stored_space_report()) {
+    const pb::StoredSpaceReport& report = message.stored_space_report();
+    space_survey.handle_report(peer.name, report.request_id(), report.byte_count());
+  } else if (peer.role == Role::kServer && message.has_exclusive_space_report()) {
+    const pb::ExclusiveSpaceReport& report = message.exclusive_space_report();
+    space_survey.handle_report(peer.name, report.request_id(), report.byte_count());
+  } else if ((is_host || peer.role == Role::kServer) && message.has_freeze_reply()) {
+    snapshots.handle_reply(peer, message.freeze_reply());
   } else if (peer.role == Role::kCoordinator && message.has_coordinator_report()) {
     pool.handle_report(peer.name, message.coordinator_report());
   } else if (message.body_case() != pb::ControlMessage::BODY_NOT_SET) {

@@ -21,6 +21,9 @@
 #include "manager/rates/flow_table.h"
 #include "manager/rates/grant_loop.h"
 #include "manager/rates/share_balancer.h"
+#include "manager/snapshots/layer_collector.h"
+#include "manager/snapshots/snapshot_creator.h"
+#include "manager/snapshots/space_survey.h"
 #include "manager/status/certificate_monitor.h"
 #include "manager/status/damage_monitor.h"
 #include "manager/status/failure_table.h"
@@ -66,6 +69,9 @@ struct LeaderState {
   RevocationStore revocation_store;
   RevocationFeed revocation_feed{loop, *config.revocations, peers};
   DiskPurger purger{*this};
+  SnapshotCreator snapshots{*this};
+  LayerCollector layer_collector{*this};
+  SpaceSurvey space_survey{loop, peers, pool};
   CertificateMonitor certificates{*this};
   DamageMonitor damage{*this};
 

@@ -125,7 +125,7 @@ void Client::restore_request(LoggedRequest request) {
   incoming_header_ = request.header;
   incoming_tag_ = request.slot;
   incoming_data_ = std::move(request.payload);
-  incoming_error_ = validate_request(request.header, context_.description.size_bytes, features_);
+  incoming_error_ = validate_request(request.header, context_.description, features_);
   const uint64_t payload_bytes = count_payload_bytes(request.header);
   if (incoming_error_) {
     incoming_data_ = {};
@@ -172,20 +172,41 @@ void Client::deliver_success(const frontend::Request& request, std::span<Buffer>
 void Client::deliver_block_status(const frontend::Request& request,
                                   std::span<const ByteRange> allocated_ranges) {
   const std::vector<Extent> extents = list_extents(request, allocated_ranges);
-  status_span_bytes_ =
+  status_span_bytes_[request.lists_changes ? 1 : 0] =
       std::max(kMinStatusSpanBytes, kStatusSpanGrowthFactor * extents.front().length);
   if (connection_) {
-    send_piece(encode_block_status_reply(get_cookie(request.tag), extents).get_bytes());
-    finish_reply(request.tag, get_reply_cost(request));
+    send_status_chunk(request, encode_block_status_reply(get_cookie(request.tag), request, extents,
+                                                         !is_first_chunk(request.tag)));
   }
   release_request(request);
 }
 
 void Client::deliver_error(const frontend::Request& request, const Error& error) {
-  if (connection_) {
-    send_error_reply(request.tag, {get_errno(error.code), error.message});
+  const RequestError reply{get_errno(error.code), error.message};
+  if (connection_ && request.operation == Operation::kBlockStatus) {
+    send_status_chunk(request, encode_error_reply(get_cookie(request.tag), reply, features_,
+                                                  !is_first_chunk(request.tag)));
+  } else if (connection_) {
+    send_error_reply(request.tag, reply);
   }
   release_request(request);
+}
+
+bool Client::is_first_chunk(uint64_t tag) const {
+  return features_.has_allocation_context && features_.has_bitmap_context &&
+         !first_chunks_.contains(tag);
+}
+
+void Client::send_status_chunk(const frontend::Request& request, const Encoder& chunk) {
+  if (is_first_chunk(request.tag)) {
+    first_chunks_.emplace(request.tag, chunk);
+    return;
+  }
+  if (const auto first = first_chunks_.extract(request.tag)) {
+    send_piece(first.mapped().get_bytes());
+  }
+  send_piece(chunk.get_bytes());
+  finish_reply(request.tag, get_reply_cost(request));
 }
 
 void Client::send_error_reply(uint64_t tag, const RequestError& error) {
@@ -377,7 +398,7 @@ Result<> Client::consume_header(ByteSpan& bytes) {
                       header->range.length, kMaxRequestBytes);
   }
   incoming_header_ = *header;
-  incoming_error_ = validate_request(*header, context_.description.size_bytes, features_);
+  incoming_error_ = validate_request(*header, context_.description, features_);
   state_ = State::kAdmission;
   return {};
 }
@@ -407,7 +428,7 @@ bool Client::admit_request() {
   const uint64_t byte_count = count_incoming_bytes();
   charge_memory();
   is_waiting_for_memory_ = false;
-  if (is_memory_exempt_ || request_count_ == frontend::kMaxConnectionRequestCount ||
+  if (is_memory_exempt_ || request_count_ >= frontend::kMaxConnectionRequestCount ||
       !memory_.is_within_maximum(byte_count) || !check_memory(byte_count)) {
     return false;
   }
@@ -478,12 +499,30 @@ void Client::submit_request(bool is_repetition) {
     deliver_success(request, {});
     return;
   }
-  if ((header.flags & kCommandRequestOne) != 0) {
-    // QEMU asks about 2 GiB to get one extent. The cost follows the range examined, so size that
-    // by the previous answer.
-    request.range.length = std::min(header.range.length, status_span_bytes_);
+  if (header.command == Command::kBlockStatus) {
+    submit_block_status(request);
+  } else {
+    submit_to_backend(std::move(request));
   }
-  submit_to_backend(std::move(request));
+}
+
+void Client::submit_block_status(const frontend::Request& request) {
+  const auto submit = [&](bool lists_changes) {
+    frontend::Request part = request;
+    part.lists_changes = lists_changes;
+    if ((request.flags & kCommandRequestOne) != 0) {
+      // QEMU asks about 2 GiB to get one extent. The cost follows the range examined, so size that
+      // by the previous answer.
+      part.range.length = std::min(part.range.length, status_span_bytes_[lists_changes ? 1 : 0]);
+    }
+    submit_to_backend(std::move(part));
+  };
+  if (features_.has_allocation_context && features_.has_bitmap_context) {
+    ++request_count_;
+    request_bytes_ += kBlockStatusMemoryBytes;
+    submit(/*lists_changes=*/false);
+  }
+  submit(features_.has_bitmap_context);
 }
 
 void Client::begin_disconnect() {

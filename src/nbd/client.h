@@ -3,6 +3,7 @@
 
 #include <array>
 #include <deque>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -113,6 +114,13 @@ class Client final : public frontend::Client, private ConnectionHandler {
   bool check_memory(uint64_t byte_count);
   void end_starvation();
   void submit_request(bool is_repetition = false);
+  /// Submits one request for each negotiated context.
+  void submit_block_status(const frontend::Request& request);
+  /// Returns true if the backend has answered no other request for the block status with `tag`, and
+  /// will.
+  bool is_first_chunk(uint64_t tag) const;
+  /// The inflight log records whole replies, so the first of two chunks waits for the second.
+  void send_status_chunk(const frontend::Request& request, const Encoder& chunk);
   void begin_disconnect();
   void release_request(const frontend::Request& request);
   void charge_memory();
@@ -159,8 +167,11 @@ class Client final : public frontend::Client, private ConnectionHandler {
   bool is_evicted_ = false;
   /// Of the latest admission or reply.
   Time progress_time_;
-  /// The longest range that the next single-extent block status examines.
-  uint64_t status_span_bytes_ = kMaxRequestBytes;
+  /// By `Request::lists_changes`: the longest range that the next single-extent block status
+  /// examines.
+  std::array<uint64_t, 2> status_span_bytes_{kMaxRequestBytes, kMaxRequestBytes};
+  /// By tag. See `send_status_chunk`.
+  std::map<uint64_t, Encoder> first_chunks_;
 };
 
 }  // namespace flowdisk::nbd

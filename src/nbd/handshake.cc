@@ -12,6 +12,11 @@ constexpr uint16_t kHandshakeFlags = kHandshakeFixedNewstyle | kHandshakeNoZeroe
 constexpr uint32_t kMaxOptionCount = 256;
 constexpr uint32_t kPreferredBlockBytes = 4096;
 
+/// In a listing, a query that ends with a colon matches every context that starts with it.
+bool matches_context(std::string_view query, std::string_view context, bool is_selection) {
+  return query == context || (!is_selection && query.ends_with(':') && context.starts_with(query));
+}
+
 }  // namespace
 
 void Handshake::send_greeting() {
@@ -136,7 +141,7 @@ void Handshake::handle_meta_context(ByteSpan data) {
   const bool is_selection = progress_.option == Option::kSetMetaContext;
   if (is_selection) {
     // A selection replaces the previous one even if it fails.
-    progress_.features.has_allocation_context = false;
+    progress_.features.has_allocation_context = progress_.features.has_bitmap_context = false;
     if (!progress_.features.has_structured_replies) {
       send_error(OptionReply::kErrorInvalid, "metadata contexts require structured replies");
       return;
@@ -145,18 +150,26 @@ void Handshake::handle_meta_context(ByteSpan data) {
   Decoder decoder(data);
   const std::string_view name = decoder.read_string();
   auto query_count = decoder.read<uint32_t>();
-  bool has_match = !is_selection && query_count == 0;
+  const std::string bitmap_context = std::string(kDirtyBitmapPrefix) + description_.bitmap_name;
+  bool matches_allocation = !is_selection && query_count == 0;
+  bool matches_bitmap = matches_allocation;
   for (; query_count > 0 && !decoder.has_failed(); --query_count) {
     const std::string_view query = decoder.read_string();
-    has_match |= query == kAllocationContext || (!is_selection && query == "base:");
+    matches_allocation |= matches_context(query, kAllocationContext, is_selection);
+    matches_bitmap |= matches_context(query, bitmap_context, is_selection);
   }
   if (!validate_option(decoder, name)) {
     return;
   }
-  if (has_match) {
+  if (matches_allocation) {
     progress_.features.has_allocation_context |= is_selection;
     send_reply(OptionReply::kMetaContext,
                Encoder(is_selection ? kAllocationContextId : 0U, kAllocationContext));
+  }
+  if (matches_bitmap && !description_.bitmap_name.empty()) {
+    progress_.features.has_bitmap_context |= is_selection;
+    send_reply(OptionReply::kMetaContext, Encoder(is_selection ? kDirtyBitmapContextId : 0U,
+                                                  std::string_view(bitmap_context)));
   }
   send_reply(OptionReply::kAck);
 }
@@ -179,9 +192,12 @@ bool Handshake::is_export_name(std::string_view name) const {
 }
 
 uint16_t Handshake::get_export_flags() const {
-  // NBD_FLAG_CAN_MULTI_CONN is absent because only one connection at a time may write.
-  return kExportHasFlags | kExportSendFlush | kExportSendFua | kExportSendTrim |
-         kExportSendWriteZeroes | kExportSendFastZero |
+  // A writable export lacks NBD_FLAG_CAN_MULTI_CONN, because only one connection at a time may
+  // write.
+  return kExportHasFlags | kExportSendFlush | kExportSendFua |
+         (description_.is_read_only
+              ? kExportReadOnly | kExportCanMultiConn
+              : kExportSendTrim | kExportSendWriteZeroes | kExportSendFastZero) |
          (progress_.features.has_structured_replies ? kExportSendDf : 0);
 }
 

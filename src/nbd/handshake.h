@@ -14,18 +14,22 @@ struct ExportDescription {
   /// The empty name selects the export too.
   std::string name;
   uint64_t size_bytes = 0;
+  bool is_read_only = false;
+  /// If not empty, the export has the context `kDirtyBitmapPrefix` with this name.
+  std::string bitmap_name;
 };
 
 struct NegotiatedFeatures {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
+  bool has_bitmap_context = false;
 };
 
 inline constexpr uint32_t kMaxOptionBytes = 64 * kKiB;
 
 /// The state between two fields of the client. It is a part of the inflight log's format.
 struct HandshakeProgress {
-  enum class Field : uint16_t { kClientFlags, kOptionHeader, kOptionData };
+  enum class Field : uint8_t { kClientFlags, kOptionHeader, kOptionData };
 
   NegotiatedFeatures features;
   Field field = Field::kClientFlags;

@@ -11,7 +11,7 @@ namespace flowdisk::nbd {
 namespace {
 
 /// The bytes "fdnbdl" and the 16-bit version 1. Any change of the layout needs a new version.
-constexpr uint64_t kFormat = 0x0001'6c64'626e'6466;
+constexpr uint64_t kFormat = 0x0002'6c64'626e'6466;
 constexpr size_t kSlotCount = frontend::kMaxConnectionRequestCount;
 constexpr uint64_t kLayoutBytes = 1 * kMiB;
 /// Leaves room for fragmentation. A write that finds no extent waits in the socket.

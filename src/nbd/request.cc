@@ -32,8 +32,9 @@ RequestError describe_invalid_request(fmt::format_string<Arguments...> format,
   return {Errno::kInvalid, fmt::format(format, std::forward<Arguments>(arguments)...)};
 }
 
-Encoder encode_final_chunk(uint64_t cookie, ChunkType type, uint64_t payload_bytes) {
-  return Encoder(kStructuredReplyMagic, kChunkDone, type, cookie,
+Encoder encode_chunk_header(uint64_t cookie, ChunkType type, uint64_t payload_bytes,
+                            bool is_final = true) {
+  return Encoder(kStructuredReplyMagic, is_final ? kChunkDone : uint16_t{0}, type, cookie,
                  static_cast<uint32_t>(payload_bytes));
 }
 
@@ -54,9 +55,11 @@ Result<RequestHeader> decode_request_header(ByteSpan bytes) {
   return header;
 }
 
-std::optional<RequestError> validate_request(const RequestHeader& header, uint64_t export_bytes,
+std::optional<RequestError> validate_request(const RequestHeader& header,
+                                             const ExportDescription& description,
                                              const NegotiatedFeatures& features) {
   const Command command = header.command;
+  const uint64_t export_bytes = description.size_bytes;
   const auto [offset, length] = header.range;
   const std::optional<uint16_t> allowed_flags = get_allowed_flags(command, features);
   if (!allowed_flags) {
@@ -72,8 +75,14 @@ std::optional<RequestError> validate_request(const RequestHeader& header, uint64
     }
     return std::nullopt;
   }
-  if (command == Command::kBlockStatus && !features.has_allocation_context) {
-    return describe_invalid_request("block status requires the context {}", kAllocationContext);
+  if (command == Command::kBlockStatus && !features.has_allocation_context &&
+      !features.has_bitmap_context) {
+    return describe_invalid_request("block status requires a context, such as {}",
+                                    kAllocationContext);
+  }
+  if (description.is_read_only && command != Command::kRead && command != Command::kBlockStatus) {
+    return RequestError{Errno::kPermission,
+                        fmt::format("export '{}' is read-only", description.name)};
   }
   if (length == 0 || offset % kSectorBytes != 0 || length % kSectorBytes != 0) {
     return describe_invalid_request("offset {} and length {} must be multiples of {}, length not 0",
@@ -96,20 +105,21 @@ Encoder encode_success_reply(uint64_t cookie, const frontend::Request& request,
   if (request.operation != Operation::kRead || !features.has_structured_replies) {
     return Encoder(kSimpleReplyMagic, uint32_t{0}, cookie);
   }
-  Encoder reply = encode_final_chunk(cookie, ChunkType::kOffsetData,
-                                     sizeof(request.range.offset) + request.range.length);
+  Encoder reply = encode_chunk_header(cookie, ChunkType::kOffsetData,
+                                      sizeof(request.range.offset) + request.range.length);
   reply.append(request.range.offset);
   return reply;
 }
 
 Encoder encode_error_reply(uint64_t cookie, const RequestError& error,
-                           const NegotiatedFeatures& features) {
+                           const NegotiatedFeatures& features, bool is_final) {
   if (!features.has_structured_replies) {
     return Encoder(kSimpleReplyMagic, error.code, cookie);
   }
   const Encoder payload(error.code, static_cast<uint16_t>(error.message.size()),
                         std::string_view(error.message));
-  Encoder reply = encode_final_chunk(cookie, ChunkType::kError, payload.get_bytes().size());
+  Encoder reply =
+      encode_chunk_header(cookie, ChunkType::kError, payload.get_bytes().size(), is_final);
   reply.append(payload.get_bytes());
   return reply;
 }
@@ -144,11 +154,15 @@ std::vector<Extent> list_extents(const frontend::Request& request,
   return extents;
 }
 
-Encoder encode_block_status_reply(uint64_t cookie, std::span<const Extent> extents) {
-  Encoder reply = encode_final_chunk(cookie, ChunkType::kBlockStatus, 4 + 8 * extents.size());
-  reply.append(kAllocationContextId);
+Encoder encode_block_status_reply(uint64_t cookie, const frontend::Request& request,
+                                  std::span<const Extent> extents, bool is_final) {
+  Encoder reply =
+      encode_chunk_header(cookie, ChunkType::kBlockStatus, 4 + 8 * extents.size(), is_final);
+  reply.append(request.lists_changes ? kDirtyBitmapContextId : kAllocationContextId);
+  const uint32_t listed_state = request.lists_changes ? kStateDirty : 0;
+  const uint32_t other_state = request.lists_changes ? 0 : kStateHole | kStateZero;
   for (const Extent& extent : extents) {
-    reply.append(extent.length, extent.is_allocated ? 0U : kStateHole | kStateZero);
+    reply.append(extent.length, extent.is_allocated ? listed_state : other_state);
   }
   return reply;
 }

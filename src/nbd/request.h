@@ -32,17 +32,20 @@ inline uint64_t count_payload_bytes(const RequestHeader& header) {
   return header.command == Command::kWrite ? header.range.length : 0;
 }
 
-std::optional<RequestError> validate_request(const RequestHeader& header, uint64_t export_bytes,
+std::optional<RequestError> validate_request(const RequestHeader& header,
+                                             const ExportDescription& description,
                                              const NegotiatedFeatures& features);
 
 /// For a read, the data follows the returned bytes. Not for a block status.
 Encoder encode_success_reply(uint64_t cookie, const frontend::Request& request,
                              const NegotiatedFeatures& features);
+/// `is_final` is false if another chunk of the same reply follows.
 Encoder encode_error_reply(uint64_t cookie, const RequestError& error,
-                           const NegotiatedFeatures& features);
+                           const NegotiatedFeatures& features, bool is_final = true);
 
 struct Extent {
   uint32_t length = 0;
+  /// Or dirty, for `frontend::Request::lists_changes`.
   bool is_allocated = false;
 };
 
@@ -50,6 +53,7 @@ struct Extent {
 /// ascending by offset, and may overlap.
 std::vector<Extent> list_extents(const frontend::Request& request,
                                  std::span<const ByteRange> allocated_ranges);
-Encoder encode_block_status_reply(uint64_t cookie, std::span<const Extent> extents);
+Encoder encode_block_status_reply(uint64_t cookie, const frontend::Request& request,
+                                  std::span<const Extent> extents, bool is_final);
 
 }  // namespace flowdisk::nbd

@@ -29,11 +29,13 @@ inline constexpr uint16_t kHandshakeFixedNewstyle = 1 << 0;
 inline constexpr uint16_t kHandshakeNoZeroes = 1 << 1;
 
 inline constexpr uint16_t kExportHasFlags = 1 << 0;
+inline constexpr uint16_t kExportReadOnly = 1 << 1;
 inline constexpr uint16_t kExportSendFlush = 1 << 2;
 inline constexpr uint16_t kExportSendFua = 1 << 3;
 inline constexpr uint16_t kExportSendTrim = 1 << 5;
 inline constexpr uint16_t kExportSendWriteZeroes = 1 << 6;
 inline constexpr uint16_t kExportSendDf = 1 << 7;
+inline constexpr uint16_t kExportCanMultiConn = 1 << 8;
 inline constexpr uint16_t kExportSendFastZero = 1 << 11;
 
 enum class Option : uint32_t {
@@ -83,6 +85,11 @@ inline constexpr std::string_view kAllocationContext = "base:allocation";
 inline constexpr uint32_t kAllocationContextId = 1;
 inline constexpr uint32_t kStateHole = 1 << 0;
 inline constexpr uint32_t kStateZero = 1 << 1;
+
+/// QEMU's extension (docs/interop/nbd.txt of QEMU). The bitmap's name follows the prefix.
+inline constexpr std::string_view kDirtyBitmapPrefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t kDirtyBitmapContextId = 2;
+inline constexpr uint32_t kStateDirty = 1 << 0;
 
 enum class Errno : uint32_t {
   kPermission = 1,

@@ -17,6 +17,8 @@ enum class RangeState : uint8_t {
   kHole,
   /// Holds data, or a write is in flight.
   kData,
+  /// Holds data that belongs to a snapshot too, so an overwrite allocates.
+  kSharedData,
   /// A zero is in flight.
   kZeroing,
 };

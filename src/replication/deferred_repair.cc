@@ -9,8 +9,9 @@ constexpr Duration kPassInterval = 1s;
 
 }  // namespace
 
-void DeferredRepair::add_sector(GroupId group, uint64_t offset) {
-  sectors_.emplace(group, offset);
+void DeferredRepair::add_sector(GroupId group, uint64_t offset, LayerId layer) {
+  LayerId& highest_layer = sectors_[{group, offset}];
+  highest_layer = std::max(highest_layer, layer);
   if (!std::exchange(is_retrying_, true)) {
     retry_timer_.start_after(kPassInterval);
   }
@@ -18,10 +19,12 @@ void DeferredRepair::add_sector(GroupId group, uint64_t offset) {
 
 bool DeferredRepair::overlaps(const Striping::Location& location) const {
   const auto next = sectors_.lower_bound({location.group, location.range.offset});
-  return next != sectors_.end() && *next < Sector(location.group, location.range.end());
+  return next != sectors_.end() && next->first < Sector(location.group, location.range.end());
 }
 
 void DeferredRepair::track_write(Fragment& write) {
+  // The sector may be in doubt in a lower layer, which only some members have.
+  write.needs_tombstone = replicator_.get_top_layer() > 0;
   write.on_done = [this, location = write.location, on_done = std::move(write.on_done)](
                       IoResult result, Buffer data) mutable {
     if (result == IoResult::kOk) {
@@ -66,7 +69,7 @@ void DeferredRepair::retry_next_sector() {
     }
     return;
   }
-  const Striping::Location location{next->first, {next->second, kSectorBytes}};
+  const Striping::Location location{next->first.first, {next->first.second, kSectorBytes}};
   retry_position_ = {location.group, location.range.end()};
   const auto finish = [this](IoResult result) {
     if (result != IoResult::kFenced) {
@@ -82,7 +85,7 @@ void DeferredRepair::retry_next_sector() {
                               finish(result);
                             }
                           }},
-                     /*is_repair=*/true);
+                     replicator_.get_top_layer());
 }
 
 void DeferredRepair::rewrite_sectors(const Striping::Location& location, const Buffer& data,
@@ -114,8 +117,9 @@ void DeferredRepair::rewrite_sectors(const Striping::Location& location, const B
       }
     };
     write.schedule.deadline = loop_.now();
+    const LayerId layer = sectors_.at({write.location.group, write.location.range.offset});
     track_write(write);
-    replicator_.submit(std::move(write), /*is_repair=*/true);
+    replicator_.submit(std::move(write), layer);
   }
 }
 

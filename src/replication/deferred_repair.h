@@ -1,9 +1,9 @@
 // Holds the sectors in doubt that no member could read during the in-doubt repair. Their copies may
 // differ and become readable again, so a client reads none of them before this session has written
-// it.
+// it. No layer is frozen meanwhile, so every later snapshot sees that write.
 #pragma once
 
-#include <set>
+#include <map>
 #include <utility>
 
 #include "replication/replicator.h"
@@ -14,7 +14,9 @@ class DeferredRepair {
  public:
   DeferredRepair(EventLoop& loop, Replicator& replicator) : loop_(loop), replicator_(replicator) {}
 
-  void add_sector(GroupId group, uint64_t offset);
+  /// `offset` is plain.
+  void add_sector(GroupId group, uint64_t offset, LayerId layer);
+  size_t get_sector_count() const { return sectors_.size(); }
   bool overlaps(const Striping::Location& location) const;
   /// Makes the success of `write` end the repair of its sectors.
   void track_write(Fragment& write);
@@ -32,7 +34,8 @@ class DeferredRepair {
 
   EventLoop& loop_;
   Replicator& replicator_;
-  std::set<Sector> sectors_;
+  /// With the highest layer in which each is in doubt.
+  std::map<Sector, LayerId> sectors_;
   /// The retries pass over `sectors_` one at a time.
   Sector retry_position_;
   bool is_retrying_ = false;

@@ -22,7 +22,8 @@ std::optional<RouteTarget> select_forwarder(const PoolClientConfig& config, cons
   std::vector<RouteTarget> reachable_servers;
   for (ServerId other = 0; pool.map && other < static_cast<ServerId>(pool.map->servers_size());
        ++other) {
-    if (auto target = pool.links[other]->find_direct_target(); target && other != server) {
+    if (auto target = pool.links[other]->find_direct_target();
+        config.forwards_through_servers && target && other != server) {
       reachable_servers.push_back(std::move(*target));
     }
   }

@@ -60,15 +60,16 @@ void InDoubtRepair::start_steps() {
     ++running_count_;
     // The disk's requests wait for the repair, so it is due at once.
     Fragment fragment{.operation = step.operation,
-                      .location = step.location,
+                      .location = {step.location.group, strip_layer(step.location.range)},
                       .data = std::move(step.data),
                       .schedule = {.deadline = pool_.loop.now()}};
     if (!step.servers.empty()) {
       fragment.preferred_server = step.servers.back();
       step.servers.pop_back();
     }
+    const LayerId layer = get_layer(step.location.range);
     fragment.on_done = std::bind_front(&InDoubtRepair::finish_step, this, std::move(step));
-    replicator_.submit(std::move(fragment), /*is_repair=*/true);
+    replicator_.submit(std::move(fragment), layer);
   }
 }
 
@@ -81,7 +82,7 @@ void InDoubtRepair::finish_step(Step step, IoResult result, Buffer data) {
     if (range.length > kSectorBytes) {
       add_reads(group, range, kSectorBytes);
     } else {
-      deferred_.add_sector(group, range.offset);
+      deferred_.add_sector(group, strip_layer(range).offset, get_layer(range));
     }
   } else if (step.operation == Operation::kRead) {
     const Operation rewrite = data.empty() ? Operation::kZero : Operation::kWrite;
@@ -100,7 +101,11 @@ void InDoubtRepair::finish_step(Step step, IoResult result, Buffer data) {
 // Each complete member is a valid source for each sector. A hole on any of them wins, so a trim
 // that reached one member takes effect, and its data is not copied back.
 void InDoubtRepair::finish_block_status(Step step, const Buffer& data) {
-  step.allocated_ranges = intersect_ranges(step.allocated_ranges, decode_block_status(data));
+  std::vector<ByteRange> ranges = decode_block_status(data);
+  for (ByteRange& range : ranges) {
+    range = move_to_layer(range, get_layer(step.location.range));
+  }
+  step.allocated_ranges = intersect_ranges(step.allocated_ranges, ranges);
   if (!step.servers.empty() && !step.allocated_ranges.empty()) {
     add_step(std::move(step));
     return;

@@ -1,5 +1,5 @@
-// Settles the ranges that an earlier session left in doubt: reads each from a complete member and
-// writes it to all members under the new session.
+// Settles the ranges that an earlier session left in doubt: reads each from a complete member, as
+// of its layer, and writes it to that layer on all members under the new session.
 #pragma once
 
 #include <deque>
@@ -19,12 +19,13 @@ class InDoubtRepair {
         deferred_(deferred),
         on_repaired_(std::move(on_repaired)) {}
 
-  /// `ranges` are disjoint.
+  /// `ranges` are layered and disjoint.
   void repair_group(GroupId group, const std::vector<ByteRange>& ranges);
 
  private:
   struct Step {
     Operation operation;
+    /// Layered, like `allocated_ranges`.
     Striping::Location location;
     Buffer data;
     /// For a block status: the members to ask, last first, and what all earlier ones have

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/buffer.h"
-#include "base/types.h"
+#include "base/layers.h"
 #include "placement/cluster_map.h"
 #include "placement/striping.h"
 #include "protocol/client.pb.h"
@@ -74,6 +74,8 @@ struct Fragment {
   uint8_t flags = 0;
   /// For a block status whose result is unused: it does not wait for overlapping writes.
   bool is_probe = false;
+  /// For a zero: it leaves a tombstone over holes too.
+  bool needs_tombstone = false;
   /// For a read or block status: the complete member to try first.
   std::optional<ServerId> preferred_server;
   /// A read returns its data, or an empty buffer if all of it is zeros. A block status returns an
@@ -101,6 +103,10 @@ struct SessionOptions {
   /// The host has no record of an earlier session under `attach_epoch` with a higher counter.
   uint32_t recorded_counter = 0;
   std::string token;
+  /// As the token covers it.
+  pb::DiskView view;
+  /// `pb::LayerTable::sealed_layer`. The session also learns of higher layers from the servers.
+  LayerId first_layer = 0;
   /// True if no owner under a lower attach epoch can still read: it released the disk after its
   /// own `on_exclusive`, or an earlier session under this attach epoch reached `on_exclusive`.
   /// Otherwise I/O starts `kReadLeaseWait` after the fence.
@@ -134,6 +140,12 @@ class DiskSession {
   virtual void raise_counter(Task on_raised) = 0;
   /// Sets `SessionOptions::is_predecessor_released`, and ends the wait for that owner's leases.
   virtual void handle_predecessor_release() {}
+  /// Fails with the cause, as a predicate of the disk, unless `freeze_layer` may be called now.
+  virtual Result<> check_can_freeze() const = 0;
+  /// Sends every write that has no sequence yet to a new layer. `on_sealed` gets the previous layer
+  /// once it is final in all groups, or nothing if the session is fenced or raises its counter
+  /// first. It may destroy the session.
+  virtual void freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) = 0;
   /// Returns true once the group is fenced and serves the sectors that are not in doubt.
   virtual bool is_group_ready(GroupId group) const = 0;
   /// Returns for how long before the fence of the last group no earlier session could write or get
@@ -143,8 +155,12 @@ class DiskSession {
   /// Returns true if no submitted fragment is incomplete.
   virtual bool is_idle() const = 0;
   virtual Session get_session() const = 0;
+  /// Returns the argument of `Striping` for this disk.
+  virtual DiskId get_placement_seed() const = 0;
   /// Valid for the life of the session.
   virtual const AllocationMap& get_allocation_map() const = 0;
+  /// The same for the queries with `kIoFlagListChanges`. A hole is unchanged.
+  virtual const AllocationMap& get_change_map() const = 0;
   /// Returns the device units of this disk's requests that `server` has not answered.
   virtual uint32_t get_outstanding_units(ServerId server) const = 0;
   /// Returns true if fragments are in flight, and each is *blocked*: a server refuses it until
@@ -216,6 +232,8 @@ struct PoolClientConfig {
   std::vector<NodeAddress> coordinators;
   /// Optional. Holds the replay log.
   PersistentMemory replay_memory;
+  /// Servers forward only for hosts.
+  bool forwards_through_servers = true;
 };
 
 class PoolClient {

@@ -5,6 +5,8 @@
 #include <cstring>
 #include <utility>
 
+#include "base/layers.h"
+
 namespace flowdisk {
 namespace {
 
@@ -16,8 +18,8 @@ bool ReplayRecord::is_valid() const {
   return disk != 0 && format_version == kFormatVersion && sequence > 0 &&
          sequence <= kMaxSequence && range.length > 0 &&
          range.length <= (is_zero != 0 ? kMaxDiskBytes : kMaxFragmentBytes) &&
-         range.offset <= kMaxDiskBytes - range.length &&
-         (range.offset | range.length) % kSectorBytes == 0;
+         strip_layer(range).offset <= kMaxDiskBytes - range.length &&
+         get_layer(range) <= kMaxLayer && (range.offset | range.length) % kSectorBytes == 0;
 }
 
 std::vector<ReplayRecord> decode_records(std::string_view bytes) {

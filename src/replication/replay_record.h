@@ -18,6 +18,7 @@ struct ReplayRecord {
 
   /// 0 in a free slot.
   DiskId disk = 0;
+  /// Layered.
   ByteRange range;
   uint64_t sequence = 0;
   /// Of the write's acknowledgement.

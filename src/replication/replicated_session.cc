@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/byte_ranges.h"
 #include "base/safety_rule.h"
+#include "placement/pool_version.h"
 #include "protocol/lease.h"
 #include "protocol/session_codec.h"
 
@@ -89,6 +91,59 @@ void ReplicatedSession::raise_counter(Task on_raised) {
   has_sent_fragment_ = true;
   ready_groups_.assign(ready_groups_.size(), false);
   reopen_timer_.start_soon();
+  sealer_.reset();
+  failure_timer_.start_soon();
+}
+
+Result<> ReplicatedSession::check_can_freeze() const {
+  const auto fail = [](std::string_view cause) {
+    return make_error(ErrorCode::kUnavailable, "{}", cause);
+  };
+  if (is_fenced_) {
+    return fail("is fenced");
+  }
+  if (!replicator_ || open_timer_.is_pending() || reopen_timer_.is_pending() ||
+      exclusive_group_count_ < ready_groups_.size() || !is_upgrade_finalized(*pool_.map)) {
+    return fail("waits for its servers");
+  }
+  if (on_sealed_) {
+    return fail(
+        "waits for its servers to complete and record the writes before an earlier attempt");
+  }
+  if (options_.view.is_read_only() || replicator_->get_top_layer() == kMaxLayer) {
+    return fail("has no layer left");
+  }
+  // A snapshot's readers repair nothing, so they would see each copy's own version.
+  if (!unrepaired_ranges_.empty()) {
+    return fail("repairs the writes that an earlier session has left in doubt");
+  }
+  if (deferred_repair_->get_sector_count() > 0) {
+    return fail(
+        fmt::format("has {} sectors in doubt that no server can read; overwrite or trim them",
+                    deferred_repair_->get_sector_count()));
+  }
+  return {};
+}
+
+void ReplicatedSession::freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) {
+  FLOWDISK_CHECK(check_can_freeze().has_value());
+  const LayerId layer = replicator_->get_top_layer();
+  on_sealed_ = std::move(on_sealed);
+  replicator_->raise_top_layer(layer + 1);
+  pb::OpenRequest request = create_open_request();
+  request.set_top_layer(layer + 1);
+  sealer_.emplace(pool_, *replicator_, std::move(request),
+                  LayerSealer::Callbacks{.on_refused = [this] { lose_disk(); },
+                                         .on_sealed = [this, layer] { handle_sealed(layer); }});
+}
+
+void ReplicatedSession::handle_sealed(LayerId layer) {
+  // A fenced session has abandoned its writes.
+  if (!is_fenced_) {
+    sealer_.reset();
+    sealed_layer_ = std::max<LayerId>(sealed_layer_, layer + 1);
+    std::exchange(on_sealed_, nullptr)(layer);
+  }
 }
 
 void ReplicatedSession::handle_predecessor_release() {
@@ -124,7 +179,21 @@ void ReplicatedSession::handle_map() {
   if (opener_) {
     opener_->handle_map();
   }
+  if (sealer_) {
+    sealer_->handle_map();
+  }
   replicator_->handle_map();
+}
+
+pb::OpenRequest ReplicatedSession::create_open_request() const {
+  pb::OpenRequest request;
+  request.set_disk(options_.disk);
+  encode_session(session_, request.mutable_session());
+  request.set_token(options_.token);
+  if (options_.view.ByteSizeLong() > 0) {
+    *request.mutable_view() = options_.view;
+  }
+  return request;
 }
 
 void ReplicatedSession::open_groups() {
@@ -133,24 +202,40 @@ void ReplicatedSession::open_groups() {
   unrepaired_ranges_.clear();
   exclusive_group_count_ = 0;
   allocation_map_.clear();
+  const LayerId top_layer = replicator_ ? replicator_->get_top_layer() : options_.first_layer;
   replicator_.emplace(
-      pool_, options_.disk, session_, allocation_map_,
+      pool_, options_.disk, session_, allocation_map_, change_map_,
       Replicator::Callbacks{.on_fenced = [this] { lose_disk(); },
-                            .on_not_open = [this](ServerId server) { opener_->reopen(server); }});
+                            .on_not_open = [this](ServerId server) { opener_->reopen(server); },
+                            .on_seal_progress =
+                                [this] {
+                                  if (sealer_) {
+                                    sealer_->handle_progress();
+                                  }
+                                }});
+  replicator_->raise_top_layer(top_layer);
   space_gate_.emplace(pool_, *replicator_, allocation_map_,
                       std::bind_front(&ReplicatedSession::fail_fragment, this));
   deferred_repair_.emplace(pool_.loop, *replicator_);
   repair_.emplace(pool_, *replicator_, *deferred_repair_,
                   [this](GroupId group) { handle_group_repaired(group); });
   opener_.emplace(
-      pool_, options_.disk, session_, options_.token,
+      pool_, create_open_request(),
       SessionOpener::Callbacks{
           .on_group_fenced = std::bind_front(&ReplicatedSession::handle_group_fenced, this),
           .on_refused = [this](Session fence) { handle_refusal(fence); },
           .on_opened = std::bind_front(&ReplicatedSession::handle_opened, this)});
 }
 
-void ReplicatedSession::handle_opened(ServerId server, Session previous_fence) {
+void ReplicatedSession::handle_opened(ServerId server, const pb::OpenReply& reply) {
+  LayerId top_layer = std::min<uint32_t>(reply.top_layer(), kMaxLayer);
+  for (const pb::InDoubtRange& range : reply.in_doubt_ranges()) {
+    top_layer = std::max(top_layer, std::min(get_layer(range.offset()), kMaxLayer));
+  }
+  replicator_->raise_top_layer(top_layer);
+  sealed_layer_ =
+      std::max<LayerId>(sealed_layer_, std::min<uint32_t>(reply.sealed_layer(), top_layer));
+  const Session previous_fence = decode_session(reply.fence());
   replicator_->owe_watermark(server);
   replicator_->start_replays();
   if (previous_fence != session_ && previous_fence.attach_epoch == session_.attach_epoch &&
@@ -202,11 +287,7 @@ void ReplicatedSession::repair_exclusive_groups() {
       return;
     }
     ++exclusive_group_count_;
-    if (!fenced.in_doubt_ranges.empty()) {
-      unrepaired_ranges_[fenced.group] = fenced.in_doubt_ranges;
-      allocation_map_.set_repairing(fenced.group, true);
-    }
-    repair_->repair_group(fenced.group, fenced.in_doubt_ranges);
+    repair_group(fenced);
     serve_group(fenced.group);
   }
   if (exclusive_group_count_ == ready_groups_.size() && options_.on_exclusive) {
@@ -214,8 +295,32 @@ void ReplicatedSession::repair_exclusive_groups() {
   }
 }
 
+void ReplicatedSession::repair_group(const FencedGroup& fenced) {
+  std::vector<ByteRange> ranges;
+  std::vector<ByteRange> plain_ranges;
+  for (ByteRange rest : fenced.in_doubt_ranges) {
+    while (rest.length > 0) {
+      const ByteRange range{rest.offset,
+                            std::min(rest.length, kMaxDiskBytes - strip_layer(rest).offset)};
+      rest = {range.end(), rest.length - range.length};
+      if (get_layer(range) >= sealed_layer_) {
+        ranges.push_back(range);
+        plain_ranges.push_back(strip_layer(range));
+      }
+    }
+  }
+  if (!ranges.empty()) {
+    unrepaired_ranges_[fenced.group] = merge_ranges(std::move(plain_ranges));
+    allocation_map_.set_repairing(fenced.group, true);
+  }
+  repair_->repair_group(fenced.group, ranges);
+}
+
 void ReplicatedSession::handle_group_repaired(GroupId group) {
-  unrepaired_ranges_.erase(group);
+  if (unrepaired_ranges_.erase(group) > 0 && replicator_->get_top_layer() > 0) {
+    // The map has taken the repairs of lower layers for changes of the top layer.
+    allocation_map_.drop_group(group);
+  }
   allocation_map_.set_repairing(group, false);
   serve_group(group);
 }
@@ -259,11 +364,15 @@ void ReplicatedSession::lose_disk() {
 void ReplicatedSession::deliver_failures() {
   if (is_fenced_) {
     opener_.reset();
+    sealer_.reset();
   }
   for (auto& [fragment, result] : std::exchange(failed_fragments_, {})) {
     fragment.on_done(result, {});
   }
-  if (is_fenced_ && failed_fragments_.empty() && options_.on_fenced) {
+  if (on_sealed_ && !sealer_) {
+    failure_timer_.start_soon();
+    std::exchange(on_sealed_, nullptr)(std::nullopt);
+  } else if (is_fenced_ && failed_fragments_.empty() && options_.on_fenced) {
     std::exchange(options_.on_fenced, nullptr)();
   }
 }

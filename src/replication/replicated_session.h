@@ -6,7 +6,9 @@
 #include <map>
 #include <optional>
 
+#include "protocol/layer_table.h"
 #include "replication/in_doubt_repair.h"
+#include "replication/layer_sealer.h"
 #include "replication/session_opener.h"
 #include "replication/space_gate.h"
 
@@ -23,6 +25,8 @@ class ReplicatedSession final : public DiskSession {
   void report_overdue(GroupId group) override;
   void raise_counter(Task on_raised) override;
   void handle_predecessor_release() override;
+  Result<> check_can_freeze() const override;
+  void freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) override;
   bool is_group_ready(GroupId group) const override {
     return group < ready_groups_.size() && ready_groups_[group];
   }
@@ -32,7 +36,11 @@ class ReplicatedSession final : public DiskSession {
   bool is_fenced() const override { return is_fenced_; }
   bool is_idle() const override;
   Session get_session() const override { return session_; }
+  DiskId get_placement_seed() const override {
+    return flowdisk::get_placement_seed(options_.disk, options_.view);
+  }
   const AllocationMap& get_allocation_map() const override { return allocation_map_; }
+  const AllocationMap& get_change_map() const override { return change_map_; }
   uint32_t get_outstanding_units(ServerId server) const override {
     return replicator_ ? replicator_->get_outstanding_units(server) : 0;
   }
@@ -56,13 +64,16 @@ class ReplicatedSession final : public DiskSession {
     return exclusive_group_count_ + fenced_groups_.size() >= ready_groups_.size();
   }
   void send_fragment(Fragment fragment);
+  pb::OpenRequest create_open_request() const;
   void open_groups();
   void reopen_when_idle();
-  void handle_opened(ServerId server, Session previous_fence);
+  void handle_opened(ServerId server, const pb::OpenReply& reply);
   void handle_refusal(Session fence);
   void handle_group_fenced(GroupId group, const std::vector<ByteRange>& in_doubt_ranges);
   void repair_exclusive_groups();
+  void repair_group(const FencedGroup& fenced);
   void handle_group_repaired(GroupId group);
+  void handle_sealed(LayerId layer);
   /// Submits the group's waiting fragments again.
   void serve_group(GroupId group);
   bool must_wait_for_repair(const Fragment& fragment) const;
@@ -75,17 +86,23 @@ class ReplicatedSession final : public DiskSession {
   Callback<void(ReplicatedSession*)> on_destroy_;
   Session session_;
   AllocationMap allocation_map_;
+  AllocationMap change_map_;
   std::optional<Replicator> replicator_;
   std::optional<SpaceGate> space_gate_;
   /// Empty once the session is fenced.
   std::optional<DeferredRepair> deferred_repair_;
   std::optional<InDoubtRepair> repair_;
   std::optional<SessionOpener> opener_;
+  /// The lower layers need no repair.
+  LayerId sealed_layer_ = options_.first_layer;
+  /// These two belong to an incomplete `freeze_layer`.
+  std::optional<LayerSealer> sealer_;
+  Callback<void(std::optional<LayerId>)> on_sealed_;
   /// In order of `lease_expiry`.
   std::deque<FencedGroup> fenced_groups_;
   size_t exclusive_group_count_ = 0;
   std::vector<bool> ready_groups_;
-  /// Ascending, for each group whose repair is in progress.
+  /// Plain and ascending, for each group whose repair is in progress.
   std::map<GroupId, std::vector<ByteRange>> unrepaired_ranges_;
   std::map<GroupId, std::vector<Fragment>> waiting_fragments_;
   std::vector<std::pair<Fragment, IoResult>> failed_fragments_;

@@ -27,8 +27,8 @@ constexpr Duration kAllocationMapLifetime = 60s;
 
 bool is_query(const Fragment& fragment) { return (fragment.flags & kIoFlagPartialStatus) != 0; }
 
-RangeState get_pending_state(const Fragment& write) {
-  return write.operation == Operation::kWrite ? RangeState::kData : RangeState::kZeroing;
+bool overlaps(const Striping::Location& first, const Striping::Location& second) {
+  return first.group == second.group && first.range.overlaps(second.range);
 }
 
 uint32_t count_fragment_units(const Fragment& fragment) {
@@ -49,41 +49,56 @@ bool can_accept_writes(const pb::ClusterMap& map, const pb::Group& group) {
 }  // namespace
 
 Replicator::Replicator(PoolView& pool, DiskId disk, Session session, AllocationMap& allocation_map,
-                       Callbacks callbacks)
+                       AllocationMap& change_map, Callbacks callbacks)
     : pool_(pool),
       disk_(disk),
       session_(session),
       allocation_map_(allocation_map),
+      change_map_(change_map),
       callbacks_(std::move(callbacks)),
       group_write_counts_(pool.map->groups_size()),
       servers_(pool.links.size()) {}
 
 Replicator::~Replicator() { abandon_fragments(); }
 
-void Replicator::submit(Fragment fragment, bool is_repair) {
+void Replicator::submit(Fragment fragment, std::optional<LayerId> repair_layer) {
+  const bool is_repair = repair_layer.has_value();
   if (!changes_data(fragment.operation)) {
-    const uint64_t generation = is_query(fragment) ? start_query(fragment.location.group) : 0;
+    const uint64_t generation = is_query(fragment) ? start_query(fragment) : 0;
     start_transfer(reads_.insert(reads_.end(), {.fragment = std::move(fragment),
                                                 .flags = is_repair ? kIoFlagRepairRead : uint8_t{0},
+                                                .layer = repair_layer,
                                                 .generation = generation}));
     return;
   }
-  const bool is_sparse =
-      fragment.operation == Operation::kZero && !is_repair &&
-      (!has_overlapping_write(fragment.location, next_sequence_, /*needs_data=*/true) ||
-       !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
+  const bool is_sparse = fragment.operation == Operation::kZero && !is_repair &&
+                         !fragment.needs_tombstone &&
+                         (can_omit_tombstone(fragment.location) ||
+                          !is_enforced(SafetyRule::kTombstoneOverPendingWrite));
   const bool is_repair_write = fragment.operation == Operation::kWrite && is_repair;
   const uint8_t flags =
       (is_sparse ? kIoFlagSparseZero : 0) | (is_repair_write ? kIoFlagRepairWrite : 0);
-  allocation_map_.assign(fragment.location, get_pending_state(fragment));
-  ++group_write_counts_[fragment.location.group];
-  const uint64_t generation = allocation_map_.get_generation(fragment.location.group);
+  const Striping::Location location = fragment.location;
   Payload payload = Payload::create(std::move(fragment.data));
-  start_transfer(writes_.insert(writes_.end(), {.fragment = std::move(fragment),
-                                                .payload = std::move(payload),
-                                                .sequence = next_sequence_++,
-                                                .flags = flags,
-                                                .generation = generation}));
+  const auto write = writes_.insert(writes_.end(), {.fragment = std::move(fragment),
+                                                    .payload = std::move(payload),
+                                                    .sequence = next_sequence_++,
+                                                    .flags = flags,
+                                                    .layer = repair_layer.value_or(top_layer_)});
+  allocation_map_.assign(location, get_pending_state(*write));
+  write->generation = allocation_map_.get_generation(location.group);
+  ++group_write_counts_[location.group];
+  lower_layer_write_count_ += write->layer < top_layer_ ? 1 : 0;
+  start_transfer(write);
+}
+
+void Replicator::raise_top_layer(LayerId layer) {
+  if (layer > top_layer_) {
+    top_layer_ = layer;
+    lower_layer_write_count_ = writes_.size();
+    // All data is now shared.
+    allocation_map_.clear();
+  }
 }
 
 std::vector<Fragment> Replicator::abandon_fragments() {
@@ -136,11 +151,13 @@ void Replicator::handle_map() {
   servers_.resize(pool_.links.size());
   replayer_.handle_map();
   for (int index = 0; index < pool_.map->groups_size(); ++index) {
-    // The host may learn only later of the abandonment that ends a group's outage.
-    if (const pb::Group& group = pool_.map->groups(index);
-        allocation_map_.get_generation(index) != 0 &&
-        (group.revision() > map_epoch_ || !has_live_data(*pool_.map, group))) {
-      allocation_map_.drop_group(index);
+    const pb::Group& group = pool_.map->groups(index);
+    for (AllocationMap* map : {&allocation_map_, &change_map_}) {
+      // The host may learn only later of the abandonment that ends a group's outage.
+      if (map->get_generation(index) != 0 &&
+          (group.revision() > map_epoch_ || !has_live_data(*pool_.map, group))) {
+        map->drop_group(index);
+      }
     }
   }
   map_epoch_ = pool_.map->epoch();
@@ -161,6 +178,7 @@ void Replicator::handle_map() {
     }
   }
   reroute_reads();
+  callbacks_.on_seal_progress();
 }
 
 void Replicator::reroute_reads() {
@@ -229,16 +247,17 @@ void Replicator::start_transfer(TransferHandle transfer) {
 void Replicator::send_attempts(TransferHandle transfer) {
   transfer->retry_time.reset();
   const Fragment& fragment = transfer->fragment;
-  IoRequest request{.disk = disk_,
-                    .group_epoch = transfer->group_epoch,
-                    .offset = fragment.location.range.offset,
-                    .length = fragment.location.range.length,
-                    .sequence = transfer->sequence,
-                    .watermark = get_watermark(),
-                    .session = session_,
-                    .group = fragment.location.group,
-                    .weight = fragment.weight,
-                    .operation = fragment.operation};
+  IoRequest request{
+      .disk = disk_,
+      .group_epoch = transfer->group_epoch,
+      .offset = move_to_layer(fragment.location.range, transfer->layer.value_or(top_layer_)).offset,
+      .length = fragment.location.range.length,
+      .sequence = transfer->sequence,
+      .watermark = get_watermark(),
+      .session = session_,
+      .group = fragment.location.group,
+      .weight = fragment.weight,
+      .operation = fragment.operation};
   for (Attempt& attempt : transfer->attempts) {
     if (attempt.call != 0 || attempt.has_succeeded) {
       continue;
@@ -416,6 +435,10 @@ void Replicator::complete_write(TransferHandle transfer) {
   const GroupId group = transfer->fragment.location.group;
   --group_write_counts_[group];
   transfer->payload = {};
+  if (transfer->layer < top_layer_) {
+    --lower_layer_write_count_;
+    callbacks_.on_seal_progress();
+  }
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);
   log_write(*transfer);
@@ -436,14 +459,15 @@ void Replicator::complete_write(TransferHandle transfer) {
 }
 
 void Replicator::log_write(const Transfer& write) {
-  LoggedWrite entry{.record = {.disk = disk_,
-                               .range = write.fragment.location.range,
-                               .sequence = write.sequence,
-                               .group_epoch = write.group_epoch,
-                               .session = session_,
-                               .group = write.fragment.location.group,
-                               .attach_epoch = session_.attach_epoch,
-                               .is_zero = write.fragment.operation == Operation::kZero}};
+  LoggedWrite entry{
+      .record = {.disk = disk_,
+                 .range = move_to_layer(write.fragment.location.range, write.layer.value_or(0)),
+                 .sequence = write.sequence,
+                 .group_epoch = write.group_epoch,
+                 .session = session_,
+                 .group = write.fragment.location.group,
+                 .attach_epoch = session_.attach_epoch,
+                 .is_zero = write.fragment.operation == Operation::kZero}};
   for (const Attempt& attempt : write.attempts) {
     if (!attempt.position) {
       return;
@@ -473,35 +497,43 @@ void Replicator::confirm_overtaking_write(const Transfer& write) {
   }
 }
 
-uint64_t Replicator::start_query(GroupId group) {
+uint64_t Replicator::start_query(const Fragment& query) {
+  const GroupId group = query.location.group;
+  AllocationMap& map = get_queried_map(query);
   expiry_timer_.start_after(kAllocationMapLifetime);
-  if (allocation_map_.start_tracking(group) && group_write_counts_[group] > 0) {
+  if (map.start_tracking(group) && group_write_counts_[group] > 0) {
     for (const Transfer& write : writes_) {
       if (write.fragment.location.group == group) {
-        allocation_map_.assign(write.fragment.location, get_pending_state(write.fragment));
+        map.assign(write.fragment.location, get_pending_state(write));
       }
     }
   }
-  return allocation_map_.get_generation(group);
+  return map.get_generation(group);
 }
 
 // A range that is still unknown has had no write in flight since the query started.
 void Replicator::complete_query(TransferHandle transfer, bool is_partial, const Buffer& data) {
   const auto [group, range] = transfer->fragment.location;
-  if (transfer->generation == allocation_map_.get_generation(group)) {
+  AllocationMap& map = get_queried_map(transfer->fragment);
+  if (transfer->generation == map.get_generation(group)) {
     std::vector<ByteRange> ranges = decode_block_status(data);
     uint64_t end = range.end();
     // A server of version 1 ignores `kIoFlagPartialStatus`.
     if (!ranges.empty() && (is_partial || ranges.size() > kMaxPartialStatusExtents)) {
       const size_t count = std::min(ranges.size() - 1, kMaxPartialStatusExtents);
-      end = ranges[count].offset;
+      end = ranges[count].offset & ~kSharedRangeMark;
       ranges.resize(count);
     }
     for (const ByteRange allocated : ranges) {
-      allocation_map_.replace({group, allocated}, RangeState::kUnknown, RangeState::kData);
+      const uint64_t mark = allocated.offset & kSharedRangeMark;
+      map.replace({group, {allocated.offset - mark, allocated.length}}, RangeState::kUnknown,
+                  mark != 0 ? RangeState::kSharedData : RangeState::kData);
+      if (mark == 0) {
+        map.replace({group, allocated}, RangeState::kSharedData, RangeState::kData);
+      }
     }
-    allocation_map_.replace({group, {range.offset, end - range.offset}}, RangeState::kUnknown,
-                            RangeState::kHole);
+    map.replace({group, {range.offset, end - range.offset}}, RangeState::kUnknown,
+                RangeState::kHole);
   }
   auto on_done = std::move(transfer->fragment.on_done);
   reads_.erase(transfer);
@@ -525,15 +557,32 @@ void Replicator::record_completed_zero(const Transfer& zero) {
   }
 }
 
-bool Replicator::has_overlapping_write(const Striping::Location& location, uint64_t max_sequence,
-                                       bool needs_data) const {
+bool Replicator::has_overlapping_write(const Striping::Location& location,
+                                       uint64_t max_sequence) const {
   return group_write_counts_[location.group] > 0 &&
          std::ranges::any_of(writes_, [&](const Transfer& write) {
-           const Striping::Location& other = write.fragment.location;
-           return write.sequence <= max_sequence && other.group == location.group &&
-                  other.range.overlaps(location.range) &&
-                  (!needs_data || write.fragment.operation == Operation::kWrite);
+           return write.sequence <= max_sequence && overlaps(write.fragment.location, location);
          });
+}
+
+// The repair of a zero in a lower layer may bring back the data that it hides on one member.
+bool Replicator::can_omit_tombstone(const Striping::Location& location) const {
+  return group_write_counts_[location.group] == 0 ||
+         std::ranges::none_of(writes_, [&](const Transfer& write) {
+           return overlaps(write.fragment.location, location) &&
+                  (write.fragment.operation == Operation::kWrite || write.layer < top_layer_);
+         });
+}
+
+RangeState Replicator::get_pending_state(const Transfer& write) const {
+  if (write.fragment.operation == Operation::kZero) {
+    return RangeState::kZeroing;
+  }
+  return write.layer < top_layer_ ? RangeState::kSharedData : RangeState::kData;
+}
+
+AllocationMap& Replicator::get_queried_map(const Fragment& query) const {
+  return (query.flags & kIoFlagListChanges) != 0 ? change_map_ : allocation_map_;
 }
 
 uint64_t Replicator::get_watermark() const {

@@ -16,21 +16,31 @@ namespace flowdisk {
 
 class Replicator {
  public:
-  /// Neither may destroy the replicator.
+  /// None may destroy the replicator.
   struct Callbacks {
     Task on_fenced;
     Callback<void(ServerId)> on_not_open;
+    /// A write below the top layer, or a replay, may have completed.
+    Task on_seal_progress;
   };
 
-  /// The replicator keeps `allocation_map` up to date.
+  /// The replicator keeps both maps up to date.
   Replicator(PoolView& pool, DiskId disk, Session session, AllocationMap& allocation_map,
-             Callbacks callbacks);
+             AllocationMap& change_map, Callbacks callbacks);
   ~Replicator();
 
-  /// With `is_repair`, a zero leaves a tombstone over its whole range on every member, and a read
-  /// of a disputed sector, or of one that no member can read now, fails with `IoResult::kDataLost`
-  /// instead of waiting.
-  void submit(Fragment fragment, bool is_repair = false);
+  /// With `repair_layer`, the fragment uses that layer instead of the top one, a zero leaves a
+  /// tombstone over its whole range on every member, and a read of a disputed sector, or of one
+  /// that no member can read now, fails with `IoResult::kDataLost` instead of waiting.
+  void submit(Fragment fragment, std::optional<LayerId> repair_layer = std::nullopt);
+  /// Does nothing unless `layer` is above the top layer.
+  void raise_top_layer(LayerId layer);
+  LayerId get_top_layer() const { return top_layer_; }
+  bool has_lower_layer_write() const { return lower_layer_write_count_ > 0; }
+  /// See `WriteReplayer` for these two.
+  bool is_replaying() const { return replayer_.is_replaying(); }
+  uint64_t get_replay_count() const { return replayer_.get_replay_count(); }
+  uint64_t get_watermark() const;
   /// Stops and returns the incomplete fragments. The replicator is unusable afterwards.
   std::vector<Fragment> abandon_fragments();
   bool is_idle() const { return writes_.empty() && reads_.empty() && held_reads_.empty(); }
@@ -69,6 +79,8 @@ class Replicator {
     /// Of a write. For a held read: the highest sequence that it waits for.
     uint64_t sequence = 0;
     uint8_t flags = 0;
+    /// No value for a client's read, which uses the top layer of each attempt.
+    std::optional<LayerId> layer;
     /// For a query or zero: the group's generation in the allocation map at the start.
     uint64_t generation = 0;
     Epoch group_epoch = 0;
@@ -109,20 +121,21 @@ class Replicator {
   void log_write(const Transfer& write);
   /// Keeps a write that waits from leaving the later, acknowledged ones in doubt.
   void confirm_overtaking_write(const Transfer& write);
-  /// Returns the generation for which the answer to a query in `group` is valid.
-  uint64_t start_query(GroupId group);
+  /// Returns the generation for which the answer to `query` is valid.
+  uint64_t start_query(const Fragment& query);
   void complete_query(TransferHandle transfer, bool is_partial, const Buffer& data);
   void record_completed_zero(const Transfer& zero);
-  /// Ignores zeroes if `needs_data`.
-  bool has_overlapping_write(const Striping::Location& location, uint64_t max_sequence,
-                             bool needs_data = false) const;
-  uint64_t get_watermark() const;
+  bool has_overlapping_write(const Striping::Location& location, uint64_t max_sequence) const;
+  bool can_omit_tombstone(const Striping::Location& location) const;
+  RangeState get_pending_state(const Transfer& write) const;
+  AllocationMap& get_queried_map(const Fragment& query) const;
   const pb::Group& get_group(const Transfer& transfer) const;
 
   PoolView& pool_;
   const DiskId disk_;
   const Session session_;
   AllocationMap& allocation_map_;
+  AllocationMap& change_map_;
   Callbacks callbacks_;
   /// In sequence order.
   TransferList writes_;
@@ -130,13 +143,22 @@ class Replicator {
   /// Answered reads that may have seen an unacknowledged write.
   TransferList held_reads_;
   uint64_t next_sequence_ = 1;
+  LayerId top_layer_ = 0;
+  size_t lower_layer_write_count_ = 0;
   /// Of the map that `allocation_map_` is valid for.
   Epoch map_epoch_ = pool_.map->epoch();
   std::vector<uint32_t> group_write_counts_;
   std::vector<ServerUsage> servers_;
-  WriteReplayer replayer_{pool_, disk_, session_, [this] { start_waiting_reads(); },
+  WriteReplayer replayer_{pool_, disk_, session_,
+                          [this] {
+                            start_waiting_reads();
+                            callbacks_.on_seal_progress();
+                          },
                           [this](ServerId server) { callbacks_.on_not_open(server); }};
-  Timer expiry_timer_{pool_.loop, [this] { allocation_map_.clear(); }};
+  Timer expiry_timer_{pool_.loop, [this] {
+                        allocation_map_.clear();
+                        change_map_.clear();
+                      }};
   Timer retry_timer_{pool_.loop, [this] { retry_transfers(); }};
 };
 

@@ -16,12 +16,11 @@ constexpr int kMaxBackoffExponent = 4;
 
 }  // namespace
 
-SessionOpener::SessionOpener(PoolView& pool, DiskId disk, Session session, const std::string& token,
-                             Callbacks callbacks)
-    : pool_(pool), callbacks_(std::move(callbacks)), is_fenced_(pool.map->groups_size()) {
-  request_.set_disk(disk);
-  encode_session(session, request_.mutable_session());
-  request_.set_token(token);
+SessionOpener::SessionOpener(PoolView& pool, pb::OpenRequest request, Callbacks callbacks)
+    : pool_(pool),
+      request_(std::move(request)),
+      callbacks_(std::move(callbacks)),
+      is_fenced_(pool.map->groups_size()) {
   request_.set_pool_id(pool.map->pool_id());
   review_timer_.start_soon();
 }
@@ -198,7 +197,7 @@ void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
         progress.in_doubt_ranges.emplace(range.group(), ByteRange{range.offset(), range.length()});
       }
     }
-    callbacks_.on_opened(server, decode_session(reply.fence()));
+    callbacks_.on_opened(server, reply);
   }
 }
 

@@ -15,12 +15,10 @@ class SessionOpener {
     Callback<void(GroupId, const std::vector<ByteRange>&)> on_group_fenced;
     /// A server refused the session. Gets its fence, or the default session for a revocation.
     Callback<void(Session)> on_refused;
-    /// Gets the server's fence from before the open.
-    Callback<void(ServerId, Session)> on_opened;
+    Callback<void(ServerId, const pb::OpenReply&)> on_opened;
   };
 
-  SessionOpener(PoolView& pool, DiskId disk, Session session, const std::string& token,
-                Callbacks callbacks);
+  SessionOpener(PoolView& pool, pb::OpenRequest request, Callbacks callbacks);
   ~SessionOpener();
 
   void handle_map() {
@@ -29,6 +27,7 @@ class SessionOpener {
   }
   /// Opens the session again on a server that does not know it.
   void reopen(ServerId server);
+  bool are_all_groups_fenced() const { return unfenced_count_ == 0; }
   /// See `DiskSession::get_fence_delay`.
   Duration get_fence_delay() const {
     return unfenced_count_ == 0 ? fence_time_ - cutoff_time_ : Duration::zero();

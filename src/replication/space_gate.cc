@@ -36,7 +36,7 @@ bool SpaceGate::has_credit(const Fragment& write) const {
          write.schedule.deadline.value_or(Time::max()) <= pool_.loop.now();
 }
 
-bool SpaceGate::try_resolve(Fragment& fragment) {
+bool SpaceGate::try_resolve(Fragment& fragment, bool is_queried) {
   const auto [group, range] = fragment.location;
   const bool is_write = fragment.operation == Operation::kWrite;
   if (!is_group_full(group) || (!is_write && pool_.map->groups(group).needs_tombstones())) {
@@ -55,7 +55,10 @@ bool SpaceGate::try_resolve(Fragment& fragment) {
     offset = run.end;
   }
   const bool changes_allocation = offset < range.end();
-  if (changes_allocation && allocation_map_.find_run(group, offset).state == RangeState::kUnknown) {
+  const RangeState state = allocation_map_.find_run(group, offset).state;
+  // A snapshot may have been deleted since the last query.
+  if (changes_allocation && (state == RangeState::kUnknown ||
+                             (is_write && state == RangeState::kSharedData && !is_queried))) {
     start_query(fragment, offset);
     return false;
   }
@@ -81,14 +84,14 @@ void SpaceGate::start_query(const Fragment& fragment, uint64_t offset) {
                       .flags = static_cast<uint8_t>(fragment.flags | kIoFlagPartialStatus),
                       .on_done = [this, group](IoResult result, const Buffer&) {
                         if (result == IoResult::kOk) {
-                          resume_group(group);
+                          resume_group(group, /*is_queried=*/true);
                         }
                       }});
 }
 
-void SpaceGate::resume_group(GroupId group) {
+void SpaceGate::resume_group(GroupId group, bool is_queried) {
   for (std::deque<Fragment>& queue = queues_.at(group); !queue.empty(); queue.pop_front()) {
-    if (!try_resolve(queue.front())) {
+    if (!try_resolve(queue.front(), std::exchange(is_queried, false))) {
       return;
     }
   }

@@ -1,6 +1,7 @@
 // Decides `ENOSPC` before a write gets its sequence. While a member of a group is full, only
-// requests that take no more space pass: overwrites, and zeroes over data. A write cannot be
-// refused later, so the gate also bounds the writes in flight to a server with little space.
+// requests that take no more space pass: overwrites of data that no snapshot holds, and zeroes over
+// data. A write cannot be refused later, so the gate also bounds the writes in flight to a server
+// with little space.
 #pragma once
 
 #include <deque>
@@ -30,9 +31,10 @@ class SpaceGate {
   bool is_group_full(GroupId group) const;
   bool has_credit(const Fragment& write) const;
   /// Passes on or fails `fragment` and returns true, or arranges a later `resume_group`.
-  bool try_resolve(Fragment& fragment);
+  /// `is_queried` says that its query has just been answered.
+  bool try_resolve(Fragment& fragment, bool is_queried = false);
   void start_query(const Fragment& fragment, uint64_t offset);
-  void resume_group(GroupId group);
+  void resume_group(GroupId group, bool is_queried = false);
   void retry_writes();
 
   const PoolView& pool_;

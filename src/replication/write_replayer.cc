@@ -184,6 +184,7 @@ void WriteReplayer::finish_replay(GroupId group) {
     pool_.replay_log.add_write(std::move(write));
   }
   replays_.erase(group);
+  ++replay_count_;
 }
 
 }  // namespace flowdisk

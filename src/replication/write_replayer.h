@@ -25,6 +25,9 @@ class WriteReplayer {
   void stop_replays() { is_stopped_ = true; }
   /// Returns true while `server` may lack an acknowledged write of `group` without knowing it.
   bool is_awaited(GroupId group, ServerId server) const;
+  bool is_replaying() const { return !replays_.empty(); }
+  /// Returns the number of replays that have finished.
+  uint64_t get_replay_count() const { return replay_count_; }
 
  private:
   struct Attempt {
@@ -67,6 +70,7 @@ class WriteReplayer {
   Task on_answered_;
   Callback<void(ServerId)> on_not_open_;
   bool is_stopped_ = false;
+  uint64_t replay_count_ = 0;
   std::map<GroupId, Replay> replays_;
   std::vector<LoggedWrite> later_writes_;
   Timer retry_timer_{pool_.loop, [this] { send_attempts(); }};

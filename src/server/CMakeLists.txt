@@ -1,1 +1,1 @@
-flowdisk_add_library(server flowdisk_forwarding flowdisk_qos flowdisk_store)
+flowdisk_add_library(server flowdisk_forwarding flowdisk_qos flowdisk_replication flowdisk_store)

@@ -11,6 +11,7 @@
 #include "server/repair/torn_write_recovery.h"
 #include "server/requests/address_listeners.h"
 #include "server/requests/connection_table.h"
+#include "server/sealing/disk_sealer.h"
 #include "server/space/group_collector.h"
 #include "server/space/orphan_scanner.h"
 #include "server/space/space_balancer.h"
@@ -36,6 +37,7 @@ class ServerServices {
   void send_report();
 
   const ServerContext context_;
+  Network& network_;
   const std::string device_warning_;
   PeerMonitor monitor_;
   SpeedMonitor speed_;
@@ -51,6 +53,7 @@ class ServerServices {
   ConnectionTable connections_;
   AddressListeners listeners_;
   std::unique_ptr<ManagerLink> manager_;
+  DiskSealer sealer_{context_, network_, *manager_};
   OrphanScanner orphan_scanner_{context_, *manager_};
   ExclusiveSpaceCounter exclusive_space_{context_, *manager_};
   uint64_t corrupt_extent_count_ = 0;

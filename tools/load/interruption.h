@@ -1,11 +1,9 @@
-// Turns SIGINT and SIGTERM into an exception, so that destructors stop the local cluster.
 #pragma once
 
 #include "base/types.h"
+#include "config/interruption.h"
 
 namespace flowdisk::load {
-
-void install_interruption_handlers();
 
 /// Sleeps until `time` on the monotonic clock. Throws `Failure` once a signal has arrived.
 void sleep_until(Duration time);

@@ -81,7 +81,7 @@ int main(int argument_count, char** arguments) {
   using namespace flowdisk::load;
   try {
     raise_descriptor_limit();
-    install_interruption_handlers();
+    flowdisk::install_interruption_handlers();
     return run_program(argument_count, arguments);
   } catch (const std::exception& error) {
     std::fprintf(stderr, "flowdisk-load: %s\n", error.what());

@@ -16,16 +16,6 @@ constexpr Duration kConsentTimeout = 10s;
 constexpr Duration kExportTimeout = 20s;
 constexpr std::string_view kProtocols[] = {"nbd", "vhost-user"};
 
-struct AttachRequest {
-  std::string disk_name;
-  std::string host;
-  bool is_forced = false;
-  bool is_migration = false;
-  bool needs_vhost_user = false;
-  /// Counts only from a hook.
-  std::string domain_uuid;
-};
-
 bool has_state(const pb::AttachmentStatus* status, const pb::DiskRecord& disk,
                pb::AttachmentStatus::State state) {
   return status != nullptr && status->attach_epoch() == disk.attach_epoch() &&
@@ -35,11 +25,12 @@ bool has_state(const pb::AttachmentStatus* status, const pb::DiskRecord& disk,
 /// Waits for the hosts' connections, commits the attachments and waits for the exports.
 class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
  public:
-  /// `reply` receives an array of exports.
-  AttachOperation(const ApiCall& call, std::vector<AttachRequest> requests, ReplyCallback reply)
+  AttachOperation(const ApiCall& call, std::vector<AttachRequest> requests,
+                  CatalogWriter::Planner plan, ReplyCallback reply)
       : state_(call.state),
         client_(call.client),
         requests_(std::move(requests)),
+        plan_(std::move(plan)),
         reply_(std::move(reply)) {
     std::vector<std::string> forced_disks;
     for (const AttachRequest& request : requests_) {
@@ -123,16 +114,15 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     state_.writer.submit(
         [this](CatalogChange& change) -> Result<> {
           for (const AttachRequest& request : requests_) {
-            FLOWDISK_RETURN_IF_ERROR(plan_attachment(request, change));
+            FLOWDISK_RETURN_IF_ERROR(plan_ ? check_host(request)
+                                           : plan_attachment(request, change));
           }
-          return {};
+          return plan_ ? plan_(change) : Result<>();
         },
         [self = shared_from_this()](const Result<>& result) { self->handle_committed(result); });
   }
 
-  Result<> plan_attachment(const AttachRequest& request, CatalogChange& change) const {
-    const auto stored = resolve_disk(state_.catalog, request.disk_name);
-    FLOWDISK_RETURN_IF_ERROR(stored);
+  Result<> check_host(const AttachRequest& request) const {
     if (!is_known_host(request.host)) {
       return make_error(ErrorCode::kNotFound, "host {} does not exist", quote_text(request.host));
     }
@@ -140,6 +130,13 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       return make_error(ErrorCode::kConflict, "host {} is not connected to the manager",
                         quote_text(request.host));
     }
+    return {};
+  }
+
+  Result<> plan_attachment(const AttachRequest& request, CatalogChange& change) const {
+    const auto stored = resolve_disk(state_.catalog, request.disk_name);
+    FLOWDISK_RETURN_IF_ERROR(stored);
+    FLOWDISK_RETURN_IF_ERROR(check_host(request));
     if (request.needs_vhost_user && state_.upgrade.get_pool_version() < kThirdPoolVersion) {
       return make_error(
           ErrorCode::kConflict,
@@ -259,7 +256,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   /// No hook runs on the source of a migration, so the proof that a host was given the disk's
   /// domain is the domain's random UUID. The other cases show the host no data that it has not had.
   static Result<> authorize_hook(const pb::DiskRecord& disk, const AttachRequest& request) {
-    const bool is_blank = disk.attach_epoch() == 0 && disk.attach_epoch_floor() == 0;
+    const bool is_blank =
+        disk.attach_epoch() == 0 && disk.attach_epoch_floor() == 0 && !disk.has_view();
     const bool is_last_host = disk.host().empty() && disk.previous_host() == request.host &&
                               std::ranges::count(disk.fenced_hosts(), request.host) == 0;
     if (is_blank || is_last_host || disk.host() == request.host ||
@@ -355,7 +353,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     }
     if (status != nullptr &&
         (!disk->standby_host().empty() || state_.feed.is_serving(disk->id()))) {
-      return Json{{"disk", request.disk_name},
+      return Json{{"disk", get_export_name(*disk)},
                   {"host", request.host},
                   {"nbd_uri", status->nbd_uri()},
                   {"vhost_user_socket", make_nullable(status->vhost_user_socket())}};
@@ -380,7 +378,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
 
   void send_reply() {
     if (exports_.size() == requests_.size()) {
-      reply_(Json(std::move(exports_)));
+      reply_(Json{{"items", std::move(exports_)}});
     } else {
       reply_(std::unexpected(find_export(requests_[exports_.size()]).error()));
     }
@@ -389,6 +387,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   LeaderState& state_;
   const Identity& client_;
   std::vector<AttachRequest> requests_;
+  CatalogWriter::Planner plan_;
   ReplyCallback reply_;
   Json::array_t exports_;
 };
@@ -460,26 +459,21 @@ Result<AttachRequest> parse_request(const ApiCall& call) {
 }
 
 Result<std::vector<AttachRequest>> parse_bulk_requests(const Json& input) {
-  FieldReader fields(input);
-  fields.require_fields({"attachments"});
-  const std::span<const Json> entries = fields.read_array("attachments", kMaxBulkEntryCount);
-  FLOWDISK_RETURN_IF_ERROR(fields.finish());
-  std::vector<AttachRequest> requests;
   std::set<std::string> disk_names;
-  for (size_t index = 0; index < entries.size(); ++index) {
-    FieldReader entry(entries[index]);
-    entry.require_fields({"disk", "host"});
-    requests.push_back({entry.read_name("disk"), entry.read_name("host"), entry.read_flag("force"),
-                        /*is_migration=*/false, read_needs_vhost_user(entry)});
-    if (!disk_names.insert(requests.back().disk_name).second) {
-      entry.add_result(make_error(ErrorCode::kInvalidArgument, "disk {} is listed twice",
-                                  quote_text(requests.back().disk_name)));
-    }
-    if (const Result<> valid = entry.finish(); !valid) {
-      return locate_error(valid.error(), "attachments", index);
-    }
-  }
-  return requests;
+  return parse_bulk_entries<AttachRequest>(
+      input, "attachments", [&](const Json& entry) -> Result<AttachRequest> {
+        FieldReader fields(entry);
+        fields.require_fields({"disk", "host"});
+        AttachRequest request{fields.read_name("disk"), fields.read_name("host"),
+                              fields.read_flag("force"),
+                              /*is_migration=*/false, read_needs_vhost_user(fields)};
+        if (!disk_names.insert(request.disk_name).second) {
+          fields.add_result(make_error(ErrorCode::kInvalidArgument, "disk {} is listed twice",
+                                       quote_text(request.disk_name)));
+        }
+        FLOWDISK_RETURN_IF_ERROR(fields.finish());
+        return request;
+      });
 }
 
 }  // namespace
@@ -492,6 +486,18 @@ Result<> authorize_host(const ApiCall& call, const std::string& host, bool is_fo
                     quote_text(call.client.name), is_forced ? "force" : "host " + quote_text(host));
 }
 
+void start_attachments(const ApiCall& call, std::vector<AttachRequest> requests,
+                       CatalogWriter::Planner plan, ReplyCallback reply) {
+  std::make_shared<AttachOperation>(call, std::move(requests), std::move(plan), std::move(reply))
+      ->start();
+}
+
+ReplyCallback select_first_item(ReplyCallback reply) {
+  return [reply = std::move(reply)](const Result<Json>& result) mutable {
+    reply(result ? Result<Json>(result->at("items").front()) : result);
+  };
+}
+
 void attach_disk(const ApiCall& call, ReplyCallback reply) {
   const Result<AttachRequest> request = parse_request(call);
   if (!request) {
@@ -500,20 +506,20 @@ void attach_disk(const ApiCall& call, ReplyCallback reply) {
   const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
   const bool needs_warning =
       request->is_forced && disk != nullptr && is_size_unconfirmed(call.state, *disk);
-  auto on_done = [needs_warning, reply = std::move(reply)](Result<Json> exports) mutable {
-    if (exports && needs_warning) {
-      exports->front()["warning"] =
+  auto on_done = [needs_warning, reply = std::move(reply)](Result<Json> disk_export) mutable {
+    if (disk_export && needs_warning) {
+      (*disk_export)["warning"] =
           "the disk has the size of the restored backup until its previous host connects; repeat "
           "any later resize before its VM starts";
     }
-    reply(exports ? Result<Json>(exports->front()) : exports);
+    reply(std::move(disk_export));
   };
   auto start_attachment = [&call, request = *request,
                            on_done = std::move(on_done)](const Result<Json>& detached) mutable {
     if (!detached) {
       return on_done(detached);
     }
-    std::make_shared<AttachOperation>(call, std::vector{request}, std::move(on_done))->start();
+    start_attachments(call, {request}, nullptr, select_first_item(std::move(on_done)));
   };
   if (request->is_migration) {
     detach_former_source(call, request->host, std::move(start_attachment));
@@ -531,10 +537,7 @@ void attach_disks(const ApiCall& call, ReplyCallback reply) {
   if (!requests) {
     return reply(std::unexpected(requests.error()));
   }
-  auto on_done = [reply = std::move(reply)](Result<Json> exports) mutable {
-    reply(exports ? Result<Json>(Json{{"items", std::move(*exports)}}) : exports);
-  };
-  std::make_shared<AttachOperation>(call, std::move(*requests), std::move(on_done))->start();
+  start_attachments(call, std::move(*requests), nullptr, std::move(reply));
 }
 
 }  // namespace flowdisk

@@ -87,6 +87,25 @@ inline std::unexpected<Error> locate_error(const Error& error, std::string_view 
   return make_error(error.code, "{}[{}]: {}", key, index, error.message);
 }
 
+/// Returns `parse(entry)` for each entry of the array `key`, which is the only field of `input`.
+template <typename Value, typename Parse>
+Result<std::vector<Value>> parse_bulk_entries(const Json& input, std::string_view key,
+                                              Parse parse) {
+  FieldReader fields(input);
+  fields.require_fields({key});
+  const std::span<const Json> entries = fields.read_array(key, kMaxBulkEntryCount);
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  std::vector<Value> values;
+  for (const Json& entry : entries) {
+    Result<Value> value = parse(entry);
+    if (!value) {
+      return locate_error(value.error(), key, values.size());
+    }
+    values.push_back(std::move(*value));
+  }
+  return values;
+}
+
 inline Json make_nullable(const std::string& text) { return text.empty() ? Json() : Json(text); }
 
 inline double round_rate(double rate) { return std::round(rate * 10) / 10; }

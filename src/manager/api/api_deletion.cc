@@ -42,6 +42,11 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
     return make_error(ErrorCode::kConflict, "disk {} is attached to host {}; detach it first",
                       quote_text(call.name), quote_text(disk.host()));
   }
+  if (const auto readers = state.catalog.list_readers(call.name); !readers.empty()) {
+    return make_error(ErrorCode::kConflict, "snapshot {} is attached to host {}; detach it first",
+                      quote_text(get_export_name(*readers.front())),
+                      quote_text(readers.front()->host()));
+  }
   FLOWDISK_RETURN_IF_ERROR(check_no_unreported_owner(state, disk));
   // A fenced domain knows only the disk's name, and could migrate to a later disk of that name.
   if (disk.has_libvirt_domain() && !disk.fenced_hosts().empty()) {
@@ -96,6 +101,15 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   *disk.mutable_fenced_hosts() = deleted->fenced_hosts();
   disk.set_has_libvirt_domain(deleted->has_libvirt_domain());
   disk.set_libvirt_domain_uuid(deleted->libvirt_domain_uuid());
+  disk.set_minimum_attach_epoch(deleted->minimum_attach_epoch());
+  disk.set_lineage(deleted->lineage());
+  disk.set_has_unknown_layers(deleted->has_unknown_layers());
+  if (deleted->has_view()) {
+    *disk.mutable_view() = deleted->view();
+  }
+  if (deleted->has_layers()) {
+    *disk.mutable_layers() = deleted->layers();
+  }
   FLOWDISK_RETURN_IF_ERROR(plan_disk_creation(call, input, std::move(disk), change));
   change.finish_recovery(deleted->id());
   return deleted->id();

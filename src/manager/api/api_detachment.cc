@@ -19,6 +19,8 @@ constexpr Duration kClientCloseTimeout = 1s;
 constexpr Duration kDetachTimeout = 5s;
 
 struct DetachRequest {
+  /// Of the disk, or of the reader's record.
+  std::string name;
   /// Empty selects every host of the disk.
   std::string host;
   bool is_forced = false;
@@ -55,7 +57,7 @@ std::vector<std::string> list_detached_hosts(const pb::DiskRecord* disk,
 /// A client of an export that has ended waits for ever, because the socket never returns.
 Result<> check_no_clients(const ApiCall& call, const DetachRequest& request) {
   const LeaderState& state = call.state;
-  const pb::DiskRecord* disk = state.catalog.find_disk(call.name);
+  const pb::DiskRecord* disk = state.catalog.find_disk(request.name);
   for (const std::string& host : list_detached_hosts(disk, request)) {
     const auto count = state.clients.find_client_count(host, disk->id(), request.report_request_id);
     if (request.is_forced || count == 0U) {
@@ -67,22 +69,24 @@ Result<> check_no_clients(const ApiCall& call, const DetachRequest& request) {
                         "the client and detach that host before a migration to it",
                         quote_text(call.name), quote_text(host));
     }
+    const std::string subject =
+        fmt::format("{} {}", is_reader(*disk) ? "snapshot" : "disk", quote_text(call.name));
     if (count) {
       return make_error(ErrorCode::kConflict,
-                        "disk {} has {} connected {} on host {}; stop {}, or use force (--force)",
-                        quote_text(call.name), *count, count == 1U ? "client" : "clients",
-                        quote_text(host), count == 1U ? "it" : "them");
+                        "{} has {} connected {} on host {}; stop {}, or use force (--force)",
+                        subject, *count, count == 1U ? "client" : "clients", quote_text(host),
+                        count == 1U ? "it" : "them");
     }
     return make_error(ErrorCode::kConflict,
-                      "disk {} may have a client on host {}, which does not answer the manager; "
+                      "{} may have a client on host {}, which does not answer the manager; "
                       "use force (--force) if its VM has ended",
-                      quote_text(call.name), quote_text(host));
+                      subject, quote_text(host));
   }
   return {};
 }
 
 bool has_all_reports(const ApiCall& call, const DetachRequest& request) {
-  const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+  const pb::DiskRecord* disk = call.state.catalog.find_disk(request.name);
   return std::ranges::all_of(list_detached_hosts(disk, request), [&](const std::string& host) {
     return call.state.clients.find_client_count(host, disk->id(), request.report_request_id)
         .has_value();
@@ -210,6 +214,26 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   return {};
 }
 
+Result<> plan_reader_detachment(const ApiCall& call, const DetachRequest& request,
+                                CatalogChange& change) {
+  FLOWDISK_RETURN_IF_ERROR(check_no_clients(call, request));
+  const pb::DiskRecord* reader = call.state.catalog.find_disk(request.name);
+  if (reader == nullptr) {
+    return {};
+  }
+  // A host that answers ends the export by itself, and its token reads only what it has been given.
+  if (has_all_reports(call, request)) {
+    change.remove_reader(*reader);
+  } else {
+    change.purge_disk(*reader);
+  }
+  change.add_event(pb::EventRecord::SNAPSHOT_DETACHED, call.client.name, *reader,
+                   fmt::format("detached snapshot {} from host {}{}", call.name, reader->host(),
+                               request.is_forced ? " by force" : ""),
+                   reader->host());
+  return {};
+}
+
 /// Returns an empty string if `request.host` has no export.
 std::string find_vhost_user_socket(const ApiCall& call, const DetachRequest& request) {
   const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
@@ -221,6 +245,17 @@ std::string find_vhost_user_socket(const ApiCall& call, const DetachRequest& req
 }
 
 void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyCallback reply) {
+  if (request.name != call.name) {
+    return call.state.writer.submit(
+        [&call, request](CatalogChange& change) {
+          return plan_reader_detachment(call, request, change);
+        },
+        [request, on_done = describe_after_success(call, describe_nothing, std::move(reply))](
+            const Result<>& result) mutable {
+          request.on_finished();
+          on_done(result);
+        });
+  }
   const auto is_released = [&call] {
     const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
     return disk == nullptr || !call.state.feed.is_release_pending(disk->id());
@@ -248,7 +283,7 @@ void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyC
 }
 
 void collect_client_reports(const ApiCall& call, DetachRequest request, ReplyCallback reply) {
-  const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
+  const pb::DiskRecord* disk = call.state.catalog.find_disk(request.name);
   const std::vector<std::string> hosts = list_detached_hosts(disk, request);
   if (!hosts.empty() && !request.is_forced) {
     // The commit may come long after the reports.
@@ -293,7 +328,10 @@ void start_detachment(const ApiCall& call, DetachRequest request, ReplyCallback 
 
 void detach_disk(const ApiCall& call, ReplyCallback reply) {
   FieldReader fields(call.input);
-  DetachRequest request{fields.read_name("host"), fields.read_flag("force")};
+  DetachRequest request{call.name, fields.read_name("host"), fields.read_flag("force")};
+  if (call.name.contains('@')) {
+    return reply(std::unexpected(resolve_disk(call.state.catalog, call.name).error()));
+  }
   request.has_saved_vm = fields.read_flag("has_saved_vm");
   fields.add_result(authorize_host(call, request.host, request.is_forced));
   if (const Result<> valid = fields.finish(); !valid) {
@@ -305,8 +343,12 @@ void detach_disk(const ApiCall& call, ReplyCallback reply) {
   start_detachment(call, std::move(request), std::move(reply));
 }
 
+void detach_reader(const ApiCall& call, std::string name, bool is_forced, ReplyCallback reply) {
+  start_detachment(call, {.name = std::move(name), .is_forced = is_forced}, std::move(reply));
+}
+
 void detach_former_source(const ApiCall& call, const std::string& host, ReplyCallback reply) {
-  DetachRequest request{.host = host, .is_for_return_migration = true};
+  DetachRequest request{.name = call.name, .host = host, .is_for_return_migration = true};
   if (list_detached_hosts(call.state.catalog.find_disk(call.name), request).empty()) {
     return reply(describe_nothing(call));
   }

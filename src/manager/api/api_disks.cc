@@ -1,13 +1,10 @@
 // Creation, policy and size of disks.
 #include "manager/api/api_handlers.h"
-#include "manager/api/policy_input.h"
-#include "manager/rates/admission.h"
+#include "manager/api/disk_planner.h"
 
 namespace flowdisk {
 namespace {
 
-/// Keeps the catalog far below etcd's default quota of 2 GiB.
-constexpr size_t kMaxDiskCount = 1'000'000;
 /// How long a resize waits for the disk's host, so that the caller can grow the guest next.
 constexpr Duration kResizeTimeout = 3s;
 
@@ -38,6 +35,8 @@ Json describe_disk(const LeaderState& state, const pb::DiskRecord& disk) {
   item["id"] = format_disk_id(disk.id());
   item["size_bytes"] = disk.size_bytes();
   item["policy"] = make_nullable(disk.policy_name());
+  item["origin"] = describe_origin(state.catalog, disk);
+  item["snapshot_count"] = state.catalog.get_snapshots().count_snapshots(get_lineage(disk));
   item["host"] = make_nullable(disk.host());
   item["standby_host"] = make_nullable(disk.standby_host());
   item["attach_epoch"] = disk.attach_epoch();
@@ -46,134 +45,6 @@ Json describe_disk(const LeaderState& state, const pb::DiskRecord& disk) {
   item.update(describe_sockets(state, disk, disk.host()));
   return item;
 }
-
-uint64_t read_size(FieldReader& fields) {
-  fields.require_fields({"size_bytes"});
-  const uint64_t size = fields.read_integer("size_bytes", kSectorBytes, kMaxDiskBytes).value_or(0);
-  if (size % kSectorBytes != 0) {
-    fields.add_result(make_error(ErrorCode::kInvalidArgument,
-                                 "size_bytes must be a multiple of {}, got {}", kSectorBytes,
-                                 size));
-  }
-  return size;
-}
-
-std::string format_policy(const pb::DiskRecord& disk) {
-  return disk.policy_name().empty() ? format_rates(disk.rates()) : "policy " + disk.policy_name();
-}
-
-/// Adds disks to one change, and checks the rules that depend on all of them together.
-class DiskPlanner {
- public:
-  DiskPlanner(const ApiCall& call, CatalogChange& change, bool allows_overcommit = false)
-      : state_(call.state),
-        client_name_(call.client.name),
-        change_(change),
-        allows_overcommit_(allows_overcommit) {}
-
-  Result<> plan_creation(const Json& input, pb::DiskRecord disk = {}) {
-    const bool is_recovery = disk.id() != 0;
-    FieldReader fields(input);
-    fields.require_fields({"name"});
-    disk.set_name(fields.read_name("name"));
-    disk.set_size_bytes(read_size(fields));
-    while (disk.id() == 0 || state_.catalog.find_disk(disk.id()) != nullptr) {
-      disk.set_id(state_.loop.generate_random());
-    }
-    if (state_.catalog.find_disk(disk.name()) != nullptr ||
-        !new_names_.insert(disk.name()).second) {
-      fields.add_result(
-          make_error(ErrorCode::kConflict, "disk {} already exists", quote_text(disk.name())));
-    }
-    if (state_.catalog.get_disks().size() + new_names_.size() > kMaxDiskCount) {
-      fields.add_result(
-          make_error(ErrorCode::kConflict, "the pool has its maximum of {} disks", kMaxDiskCount));
-    }
-    FLOWDISK_RETURN_IF_ERROR(plan_policy(disk, fields));
-    change_.add_event(
-        is_recovery ? pb::EventRecord::DISK_RECOVERED : pb::EventRecord::DISK_CREATED, client_name_,
-        disk,
-        fmt::format("{} disk {} with {} bytes and {}", is_recovery ? "recovered" : "created",
-                    disk.name(), disk.size_bytes(), format_policy(disk)));
-    return {};
-  }
-
-  /// Reads the remaining `fields`, and adds `disk` with its new policy to the change.
-  Result<> plan_policy(pb::DiskRecord& disk, FieldReader& fields, bool leaves_policy = false) {
-    const RateChange rate_change(fields);
-    const std::string policy_name = fields.read_name("policy");
-    const bool allows_overcommit = fields.read_flag("allow_overcommit") || allows_overcommit_;
-    FLOWDISK_RETURN_IF_ERROR(fields.finish());
-    if (!policy_name.empty() && !rate_change.is_empty()) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "policy {} excludes reservation, limit, bandwidth and weight",
-                        quote_text(policy_name));
-    }
-    if (!policy_name.empty() && leaves_policy) {
-      return make_error(ErrorCode::kInvalidArgument, "policy {} excludes leave_policy",
-                        quote_text(policy_name));
-    }
-    if (!rate_change.is_empty() && state_.catalog.is_aggregated(disk) && !leaves_policy) {
-      return make_error(
-          ErrorCode::kConflict,
-          "disk {} shares the rates of aggregated policy {}; change that policy, or use "
-          "leave_policy (--leave-policy) to give the disk all of those rates as its own",
-          quote_text(disk.name()), quote_text(disk.policy_name()));
-    }
-    const uint64_t old_reservation = state_.catalog.get_dedicated_reservation(disk);
-    if (!policy_name.empty()) {
-      FLOWDISK_RETURN_IF_ERROR(assign_named_policy(disk, policy_name));
-    } else if (!rate_change.is_empty() || leaves_policy || disk.revision() == 0) {
-      FLOWDISK_RETURN_IF_ERROR(assign_own_rates(disk, rate_change));
-    }
-    const uint64_t new_reservation = state_.catalog.get_dedicated_reservation(disk);
-    added_reservation_ += static_cast<int64_t>(new_reservation - old_reservation);
-    if (new_reservation > old_reservation && !allows_overcommit) {
-      FLOWDISK_RETURN_IF_ERROR(admit_reservation(state_, added_reservation_));
-    }
-    change_.put_disk(disk);
-    return {};
-  }
-
- private:
-  Result<> assign_own_rates(pb::DiskRecord& disk, const RateChange& rate_change) {
-    auto rates = rate_change.apply_to(state_.catalog.get_configured_rates(disk));
-    FLOWDISK_RETURN_IF_ERROR(rates);
-    *disk.mutable_rates() = std::move(*rates);
-    disk.clear_policy_name();
-    reset_share(disk, false);
-    return {};
-  }
-
-  Result<> assign_named_policy(pb::DiskRecord& disk, const std::string& name) {
-    if (disk.policy_name() == name) {
-      return {};
-    }
-    const auto policy = resolve_policy(state_.catalog, name);
-    FLOWDISK_RETURN_IF_ERROR(policy);
-    // The host keeps enforcing these until the disk has a share of an aggregated policy.
-    *disk.mutable_rates() = pb::FlowPolicy(state_.catalog.get_enforced_rates(disk));
-    disk.set_policy_name(name);
-    reset_share(disk, (*policy)->is_aggregated());
-    return check_share_sizes(
-        **policy, state_.catalog.get_policy_disks(name).size() + ++new_member_counts_[name]);
-  }
-
-  void reset_share(pb::DiskRecord& disk, bool is_aggregated) const {
-    disk.clear_share_ceiling();
-    disk.clear_is_share_estimated();
-    disk.set_policy_revision(is_aggregated ? 0 : change_.get_revision());
-    disk.set_is_awaiting_share(is_aggregated && (disk.host().empty() || disk.is_awaiting_share()));
-  }
-
-  LeaderState& state_;
-  const std::string& client_name_;
-  CatalogChange& change_;
-  const bool allows_overcommit_;
-  std::set<std::string> new_names_;
-  NameMap<size_t> new_member_counts_;
-  int64_t added_reservation_ = 0;
-};
 
 Result<> plan_creation(const ApiCall& call, CatalogChange& change) {
   return DiskPlanner(call, change).plan_creation(call.input);
@@ -236,6 +107,14 @@ Result<> plan_resize(const ApiCall& call, CatalogChange& change) {
 }  // namespace
 
 Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name) {
+  if (name.contains('@')) {
+    return make_error(ErrorCode::kNotFound,
+                      "disk {} does not exist; only a snapshot's name has '@'", quote_text(name));
+  }
+  return resolve_flow(catalog, name);
+}
+
+Result<const pb::DiskRecord*> resolve_flow(const Catalog& catalog, std::string_view name) {
   if (const pb::DiskRecord* disk = catalog.find_disk(name)) {
     return disk;
   }
@@ -257,7 +136,7 @@ Result<Json> list_disks(const ApiCall& call) {
   const NameMap<pb::DiskRecord>& disks = call.state.catalog.get_disks();
   for (auto entry = disks.upper_bound(page.get_after()); entry != disks.end(); ++entry) {
     const auto& [name, disk] = *entry;
-    if ((state.empty() || (state == "detached") == disk.host().empty()) &&
+    if (!is_reader(disk) && (state.empty() || (state == "detached") == disk.host().empty()) &&
         matches_search(name, search) && !page.add_item(name, describe_disk(call.state, disk))) {
       break;
     }

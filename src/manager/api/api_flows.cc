@@ -17,7 +17,9 @@ constexpr std::array<std::string_view, pb::EventRecord::Type_ARRAYSIZE> kEventTy
     "certificate_expiring", "upgrade_finalized",   "disk_created",
     "disk_changed",         "disk_attached",       "disk_detached",
     "disk_deleted",         "disk_recovered",      "disk_purged",
-    "policy_changed",       "requests_failed"};
+    "policy_changed",       "requests_failed",     "snapshot_created",
+    "snapshot_deleted",     "snapshot_attached",   "snapshot_detached",
+    "disk_rolled_back"};
 
 constexpr std::string_view kDataUnreadableType = "data_unreadable";
 
@@ -56,7 +58,8 @@ Json describe_flow(const LeaderState& state, const FlowRow& row) {
   const bool is_redirected = !row.flow->host->forwarder_names.empty();
   Json item = describe_rates(state.catalog.get_enforced_rates(*row.disk),
                              state.feed.is_policy_enforced(*row.disk));
-  item["disk"] = row.disk->name();
+  item["name"] = row.disk->name();
+  item["disk"] = get_export_name(*row.disk);
   item["host"] = row.disk->host();
   item["status"] = row.status.get_state_name();
   item["reason"] = row.status.reason;
@@ -160,7 +163,7 @@ Result<Json> list_flows(const ApiCall& call) {
 }
 
 Result<Json> show_flow_history(const ApiCall& call) {
-  const auto disk = resolve_disk(call.state.catalog, call.name);
+  const auto disk = resolve_flow(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(disk);
   Json flow = describe_disk_flow(call.state, (*disk)->id());
   if (flow.is_null()) {

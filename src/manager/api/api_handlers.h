@@ -7,6 +7,8 @@ namespace flowdisk {
 
 // api_disks.cc
 Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name);
+/// Also accepts the name of a reader.
+Result<const pb::DiskRecord*> resolve_flow(const Catalog& catalog, std::string_view name);
 /// Adds the disk that `input` describes. Keeps the other fields of `disk`, and an unused
 /// identifier.
 Result<> plan_disk_creation(const ApiCall& call, const Json& input, pb::DiskRecord disk,
@@ -24,7 +26,51 @@ Result<Json> list_deleted_disks(const ApiCall& call);
 void recover_disk(const ApiCall& call, ReplyCallback reply);
 void purge_disk(const ApiCall& call, ReplyCallback reply);
 
+// api_snapshots.cc
+struct ResolvedSnapshot {
+  const pb::DiskRecord* disk;
+  const pb::SnapshotRecord* snapshot;
+};
+/// `text` is DISK@NAME, and `parameter` names it in errors.
+Result<SnapshotName> parse_snapshot_name(std::string_view parameter, std::string_view text);
+Result<ResolvedSnapshot> resolve_snapshot(const Catalog& catalog, std::string_view parameter,
+                                          std::string_view text);
+/// For a `disk` that starts from the snapshot `snapshot_name`.
+Result<> check_generation_count(const pb::DiskRecord& disk, std::string_view snapshot_name);
+/// Returns null unless `disk` is a clone or was rolled back.
+Json describe_origin(const Catalog& catalog, const pb::DiskRecord& disk);
+Result<Json> list_snapshots(const ApiCall& call);
+Result<Json> show_snapshot(const ApiCall& call);
+void create_snapshots(const ApiCall& call, ReplyCallback reply);
+void enable_snapshots(const ApiCall& call, ReplyCallback reply);
+void delete_snapshot(const ApiCall& call, ReplyCallback reply);
+void roll_back_disk(const ApiCall& call, ReplyCallback reply);
+
+// api_snapshot_attachments.cc
+void attach_snapshot(const ApiCall& call, ReplyCallback reply);
+void attach_snapshots(const ApiCall& call, ReplyCallback reply);
+void detach_snapshot(const ApiCall& call, ReplyCallback reply);
+
+// api_space.cc
+void show_disk_space(const ApiCall& call, ReplyCallback reply);
+void show_snapshot_space(const ApiCall& call, ReplyCallback reply);
+
 // api_attachments.cc
+struct AttachRequest {
+  std::string disk_name;
+  std::string host;
+  bool is_forced = false;
+  bool is_migration = false;
+  bool needs_vhost_user = false;
+  /// Counts only from a hook.
+  std::string domain_uuid;
+};
+/// Commits `plan` once the hosts are connected, and replies with the exports as "items" once they
+/// serve. Without `plan`, the requests attach existing disks.
+void start_attachments(const ApiCall& call, std::vector<AttachRequest> requests,
+                       CatalogWriter::Planner plan, ReplyCallback reply);
+/// Returns a callback that passes the first of the "items" to `reply`.
+ReplyCallback select_first_item(ReplyCallback reply);
 /// Restricts a hook to unforced operations on its own host.
 Result<> authorize_host(const ApiCall& call, const std::string& host, bool is_forced);
 void attach_disk(const ApiCall& call, ReplyCallback reply);
@@ -34,6 +80,8 @@ void attach_disks(const ApiCall& call, ReplyCallback reply);
 
 // api_detachment.cc
 void detach_disk(const ApiCall& call, ReplyCallback reply);
+/// `name` is that of the reader's record.
+void detach_reader(const ApiCall& call, std::string name, bool is_forced, ReplyCallback reply);
 /// Detaches `host` if it is the source of a migration whose destination has not written. A VM that
 /// returned to that export would lose its write access by a write on the other host.
 void detach_former_source(const ApiCall& call, const std::string& host, ReplyCallback reply);

@@ -59,7 +59,7 @@ Json summarize_latency(const LatencyHistograms& histograms) {
 }
 
 Result<Json> show_disk_latency(const ApiCall& call) {
-  const auto disk = resolve_disk(call.state.catalog, call.name);
+  const auto disk = resolve_flow(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(disk);
   return describe_histograms(call.state.latencies.get_disk_latency(**disk).histograms);
 }
@@ -74,7 +74,7 @@ Result<Json> show_server_latency(const ApiCall& call) {
 }
 
 Result<Json> show_disk_diagnosis(const ApiCall& call) {
-  const auto disk = resolve_disk(call.state.catalog, call.name);
+  const auto disk = resolve_flow(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(disk);
   const DiskDiagnosis diagnosis = diagnose_disk(call.state, **disk);
   const DiskLatency latency = call.state.latencies.get_disk_latency(**disk);

@@ -25,7 +25,8 @@ Result<pb::Orphan> resolve_unused_orphan(const ApiCall& call, bool is_forced) {
   NameMap<HostStatus> hosts = collect_hosts(call.state);
   // The restored metadata and the manager's configuration may both lack a host that was added
   // later.
-  if (!orphan->host().empty() && !orphan->is_revoked()) {
+  if (!orphan->host().empty() && !orphan->is_revoked() &&
+      !find_server(call.state.pool.get_map(), orphan->host())) {
     hosts[orphan->host()];
   }
   for (const auto& [name, host] : hosts) {
@@ -58,6 +59,11 @@ Result<> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_id(orphan->disk());
   disk.set_attach_epoch_floor(
       std::max(call.state.reconciler.get_restore_epoch(), orphan->attach_epoch()));
+  disk.set_has_unknown_layers(call.state.pool.get_map().snapshots_enabled());
+  if (const pb::LayerState layers = call.state.orphans.get_layer_state(disk.id());
+      !layers.ancestors().empty()) {
+    *disk.mutable_view()->mutable_ancestors() = layers.ancestors();
+  }
   if (orphan->is_revoked()) {
     // Its fenced host must not recover the attachment.
     disk.set_attach_epoch(orphan->attach_epoch());
@@ -76,6 +82,13 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
     return make_error(ErrorCode::kConflict,
                       "no server knows whether orphan {} is still attached; check that host list "
                       "shows every host as connected, and use force (--force)",
+                      quote_text(call.name));
+  }
+  if (!call.state.catalog.get_snapshots().list_used_layers(orphan->disk()).empty() ||
+      std::ranges::count(call.state.orphans.list_orphan_ancestors(), orphan->disk(),
+                         &DiskLayer::disk) > 0) {
+    return make_error(ErrorCode::kConflict,
+                      "a clone uses the data of orphan {}; recover it, and delete it as a disk",
                       quote_text(call.name));
   }
   change.delete_orphan(orphan->disk());

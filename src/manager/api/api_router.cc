@@ -83,7 +83,7 @@ ApiResponse make_error_response(int status, std::string_view code, std::string_v
 struct ApiRouter::Route {
   std::string_view method;
   std::string_view pattern;
-  /// One of the two is set.
+  /// One of the two is set. A query that waits for other nodes runs as a change.
   Result<Json> (*query)(const ApiCall&) = nullptr;
   void (*change)(const ApiCall&, ReplyCallback) = nullptr;
   int success_status = 200;
@@ -97,6 +97,10 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"GET", "/v1/disks/{name}/latency", show_disk_latency},
     {"GET", "/v1/disks/{name}/diagnosis", show_disk_diagnosis},
     {"GET", "/v1/deleted-disks", list_deleted_disks},
+    {"GET", "/v1/disks/{name}/space", nullptr, show_disk_space},
+    {"GET", "/v1/snapshots", list_snapshots},
+    {"GET", "/v1/snapshots/{name}", show_snapshot},
+    {"GET", "/v1/snapshots/{name}/space", nullptr, show_snapshot_space},
     {"GET", "/v1/orphans", list_orphans},
     {"GET", "/v1/policies", list_policies},
     {"GET", "/v1/policies/{name}", show_policy},
@@ -125,6 +129,13 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"DELETE", "/v1/deleted-disks/{name}", nullptr, purge_disk},
     {"POST", "/v1/bulk/create", nullptr, create_disks, 201},
     {"POST", "/v1/bulk/attach", nullptr, attach_disks},
+    {"POST", "/v1/snapshots/enable", nullptr, enable_snapshots},
+    {"POST", "/v1/bulk/attach-snapshots", nullptr, attach_snapshots},
+    {"POST", "/v1/snapshots", nullptr, create_snapshots, 201},
+    {"DELETE", "/v1/snapshots/{name}", nullptr, delete_snapshot},
+    {"POST", "/v1/snapshots/{name}/rollback", nullptr, roll_back_disk},
+    {"POST", "/v1/snapshots/{name}/attach", nullptr, attach_snapshot},
+    {"POST", "/v1/snapshots/{name}/detach", nullptr, detach_snapshot},
     {"POST", "/v1/orphans/{name}/recover", nullptr, recover_orphan, 201},
     {"POST", "/v1/orphans/{name}/delete", nullptr, delete_orphan},
     {"POST", "/v1/policies", nullptr, create_policy, 201},
@@ -248,9 +259,10 @@ void ApiRouter::start_change(LeaderState& state, const Route& route, std::string
     pending_changes_.erase(change);
     callback(convert_result(result, route.success_status));
   };
-  state.feed.wait_until([&state] { return state.pool.is_measured(); },
-                        state.start_time + kMeasurementTimeout - state.loop.now(),
-                        [change, &route, reply](bool) { route.change(change->call, reply); });
+  state.feed.wait_until(
+      [&state, &route] { return route.method == "GET" || state.pool.is_measured(); },
+      state.start_time + kMeasurementTimeout - state.loop.now(),
+      [change, &route, reply](bool) { route.change(change->call, reply); });
 }
 
 void ApiRouter::fail_pending_changes() {

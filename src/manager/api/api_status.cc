@@ -70,7 +70,7 @@ Result<Json> show_status(const ApiCall& call) {
               {"hosts_redirected", status.redirected_host_count},
               {"coordinator_count", status.coordinator_count},
               {"coordinators_connected", status.connected_coordinator_count},
-              {"disk_count", state.catalog.get_disks().size()},
+              {"disk_count", state.catalog.get_disk_count()},
               {"orphan_count", status.orphan_count},
               {"longest_wait_seconds", status.longest_wait_seconds},
               {"stalled_flows", status.stalled_flow_count},

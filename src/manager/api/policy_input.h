@@ -19,6 +19,18 @@ struct RateChange {
   std::optional<uint64_t> weight;
 };
 
+/// The fields that give a flow its policy.
+struct PolicyInput {
+  explicit PolicyInput(FieldReader& fields)
+      : rate_change(fields),
+        policy_name(fields.read_name("policy")),
+        allows_overcommit(fields.read_flag("allow_overcommit")) {}
+
+  RateChange rate_change;
+  std::string policy_name;
+  bool allows_overcommit;
+};
+
 Result<const pb::PolicyRecord*> resolve_policy(const Catalog& catalog, std::string_view name);
 
 /// Fails if `policy` is aggregated and too small to give each of `disk_count` disks a share.

@@ -29,10 +29,6 @@ void update_index(NameMap<DiskIdSet>& index, const std::string& name, DiskId id,
 
 }  // namespace
 
-Mutation make_put(const pb::DiskRecord& disk) {
-  return {make_key(kDiskPrefix, disk.name()), disk.SerializeAsString()};
-}
-
 Mutation make_put(const pb::PolicyRecord& policy) {
   return {make_key(kPolicyPrefix, policy.name()), policy.SerializeAsString()};
 }
@@ -43,7 +39,13 @@ Result<> Catalog::apply_mutation(const Mutation& mutation) {
     return apply_disk(key.substr(kDiskPrefix.size()), mutation.value);
   }
   if (key.starts_with(kDeletedDiskPrefix)) {
-    return apply_deleted_disk(key.substr(kDeletedDiskPrefix.size()), mutation.value);
+    return apply_former_disk(deleted_disks_, key.substr(kDeletedDiskPrefix.size()), mutation.value);
+  }
+  if (key.starts_with(kRetiredDiskPrefix)) {
+    return apply_former_disk(retired_disks_, key.substr(kRetiredDiskPrefix.size()), mutation.value);
+  }
+  if (key.starts_with(kSnapshotPrefix)) {
+    return snapshots_.apply_snapshot(key.substr(kSnapshotPrefix.size()), mutation.value);
   }
   if (key.starts_with(kPolicyPrefix)) {
     return apply_policy(key.substr(kPolicyPrefix.size()), mutation.value);
@@ -67,6 +69,11 @@ Result<> Catalog::apply_disk(std::string_view name, const std::optional<std::str
     before = std::move(entry->second);
     disks_.erase(entry);
   }
+  if (before && value && before->id() != record.id()) {
+    // To the observers, a rollback deletes one disk and creates another.
+    notify_observers(&*before, nullptr);
+    before.reset();
+  }
   const pb::DiskRecord* after = nullptr;
   if (value) {
     after = &disks_.emplace(name, std::move(record)).first->second;
@@ -76,21 +83,24 @@ Result<> Catalog::apply_disk(std::string_view name, const std::optional<std::str
   return {};
 }
 
-Result<> Catalog::apply_deleted_disk(std::string_view id, const std::optional<std::string>& value) {
-  if (!value) {
-    deleted_disks_.erase(std::string(id));
-    return {};
-  }
+Result<> Catalog::apply_former_disk(NameMap<pb::DiskRecord>& disks, std::string_view id,
+                                    const std::optional<std::string>& value) {
   pb::DiskRecord record;
-  if (!record.ParseFromString(*value) || format_disk_id(record.id()) != id) {
+  if (value && (!record.ParseFromString(*value) || format_disk_id(record.id()) != id)) {
     return make_error(ErrorCode::kCorrupt, "the record of deleted disk {} is corrupt", id);
   }
-  deleted_disks_[std::string(id)] = std::move(record);
+  if (const auto before = disks.extract(std::string(id))) {
+    snapshots_.update_record(before.mapped(), false);
+  }
+  if (value) {
+    snapshots_.update_record(record, true);
+    disks.emplace(id, std::move(record));
+  }
   return {};
 }
 
 bool Catalog::is_deleted(DiskId id) const {
-  return purged_ids_.contains(id) || deleted_disks_.contains(format_disk_id(id));
+  return purged_ids_.contains(id) || (find_disk(id) == nullptr && find_any_disk(id) != nullptr);
 }
 
 Result<> Catalog::apply_policy(std::string_view name, const std::optional<std::string>& value) {
@@ -113,11 +123,15 @@ Result<> Catalog::apply_policy(std::string_view name, const std::optional<std::s
 
 void Catalog::update_indexes(const pb::DiskRecord& disk, bool is_added) {
   const uint64_t reservation = disk.policy_name().empty() ? disk.rates().reservation() : 0;
+  snapshots_.update_record(disk, is_added);
+  const size_t reader_count = is_reader(disk) ? 1 : 0;
   if (is_added) {
     disks_by_id_[disk.id()] = &disk;
+    reader_count_ += reader_count;
     total_reservation_ += reservation;
   } else {
     disks_by_id_.erase(disk.id());
+    reader_count_ -= reader_count;
     total_reservation_ -= reservation;
   }
   update_index(disks_by_host_, disk.host(), disk.id(), is_added);
@@ -147,6 +161,29 @@ const pb::DiskRecord* Catalog::find_disk(std::string_view name) const {
 const pb::DiskRecord* Catalog::find_disk(DiskId id) const {
   const auto* disk = find_value(disks_by_id_, id);
   return disk != nullptr ? *disk : nullptr;
+}
+
+const pb::DiskRecord* Catalog::find_any_disk(DiskId id) const {
+  if (const pb::DiskRecord* disk = find_disk(id)) {
+    return disk;
+  }
+  const pb::DiskRecord* deleted = find_value(deleted_disks_, format_disk_id(id));
+  return deleted != nullptr ? deleted : find_value(retired_disks_, format_disk_id(id));
+}
+
+const pb::DiskRecord* Catalog::find_lineage_disk(DiskId lineage) const {
+  const pb::DiskRecord* disk = find_any_disk(snapshots_.get_current_disk(lineage));
+  return disk != nullptr && !disk->is_retired() ? disk : nullptr;
+}
+
+std::vector<const pb::DiskRecord*> Catalog::list_readers(const std::string& name) const {
+  const std::string prefix = name + "@";
+  std::vector<const pb::DiskRecord*> readers;
+  for (auto entry = disks_.lower_bound(prefix);
+       entry != disks_.end() && entry->first.starts_with(prefix); ++entry) {
+    readers.push_back(&entry->second);
+  }
+  return readers;
 }
 
 const pb::PolicyRecord* Catalog::find_policy(std::string_view name) const {

@@ -9,6 +9,7 @@
 #include <string>
 #include <string_view>
 
+#include "manager/catalog/snapshot_index.h"
 #include "protocol/catalog.pb.h"
 #include "runtime/metadata_store.h"
 
@@ -29,16 +30,28 @@ class Catalog {
   /// Calls `observer` for each existing disk, and then for each change.
   void add_observer(Observer observer);
 
+  /// Includes the readers.
   const NameMap<pb::DiskRecord>& get_disks() const { return disks_; }
+  /// Excludes the readers.
+  size_t get_disk_count() const { return disks_.size() - reader_count_; }
   const NameMap<pb::PolicyRecord>& get_policies() const { return policies_; }
   /// The disks that can be recovered, by `format_disk_id`.
   const NameMap<pb::DiskRecord>& get_deleted_disks() const { return deleted_disks_; }
+  const NameMap<pb::DiskRecord>& get_retired_disks() const { return retired_disks_; }
+  const SnapshotIndex& get_snapshots() const { return snapshots_; }
+  SnapshotIndex& get_snapshots() { return snapshots_; }
+  /// Returns the readers of the snapshot DISK@NAME, or of all snapshots of DISK.
+  std::vector<const pb::DiskRecord*> list_readers(const std::string& name) const;
   /// These return null if there is no such record.
   const pb::DiskRecord* find_disk(std::string_view name) const;
   const pb::DiskRecord* find_disk(DiskId id) const;
+  /// Includes the deleted and the retired disks.
+  const pb::DiskRecord* find_any_disk(DiskId id) const;
+  /// Returns the disk, deleted or not, to which the snapshots of `lineage` belong.
+  const pb::DiskRecord* find_lineage_disk(DiskId lineage) const;
   const pb::PolicyRecord* find_policy(std::string_view name) const;
-  /// Returns true if the disk is deleted, or purged. Covers the purges of earlier leaders only in a
-  /// pool whose metadata was restored.
+  /// Returns true if the disk is deleted, retired or purged. Covers the purges of earlier leaders
+  /// only in a pool whose metadata was restored.
   bool is_deleted(DiskId id) const;
 
   /// The disks that each host owns or stands by for. Has no empty sets.
@@ -64,14 +77,19 @@ class Catalog {
  private:
   uint64_t get_policy_reservation(std::string_view name) const;
   Result<> apply_disk(std::string_view name, const std::optional<std::string>& value);
-  Result<> apply_deleted_disk(std::string_view id, const std::optional<std::string>& value);
+  /// For a deleted or a retired disk.
+  Result<> apply_former_disk(NameMap<pb::DiskRecord>& disks, std::string_view id,
+                             const std::optional<std::string>& value);
   Result<> apply_policy(std::string_view name, const std::optional<std::string>& value);
   void update_indexes(const pb::DiskRecord& disk, bool is_added);
   void notify_observers(const pb::DiskRecord* before, const pb::DiskRecord* after);
 
   NameMap<pb::DiskRecord> disks_;
   NameMap<pb::DiskRecord> deleted_disks_;
+  NameMap<pb::DiskRecord> retired_disks_;
   NameMap<pb::PolicyRecord> policies_;
+  SnapshotIndex snapshots_;
+  size_t reader_count_ = 0;
   absl::flat_hash_map<DiskId, const pb::DiskRecord*> disks_by_id_;
   absl::flat_hash_set<DiskId> purged_ids_;
   NameMap<DiskIdSet> disks_by_host_;
@@ -80,7 +98,6 @@ class Catalog {
   std::vector<Observer> observers_;
 };
 
-Mutation make_put(const pb::DiskRecord& disk);
 Mutation make_put(const pb::PolicyRecord& policy);
 
 /// Returns null if `map` has no such key.

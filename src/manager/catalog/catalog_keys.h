@@ -22,6 +22,10 @@ inline constexpr std::string_view kPolicyPrefix = "/flowdisk/policies/";
 inline constexpr std::string_view kDeletedDiskPrefix = "/flowdisk/deleted-disks/";
 /// Followed by `format_disk_id`, a slash and the batch id: a `pb::ReleasedWrites`.
 inline constexpr std::string_view kReleasedWritePrefix = "/flowdisk/released-writes/";
+/// Followed by `format_disk_id`: see `DiskRecord.is_retired`.
+inline constexpr std::string_view kRetiredDiskPrefix = "/flowdisk/retired-disks/";
+/// Followed by `format_snapshot_id`.
+inline constexpr std::string_view kSnapshotPrefix = "/flowdisk/snapshots/";
 /// Followed by a sequence number.
 inline constexpr std::string_view kEventPrefix = "/flowdisk/events/";
 

@@ -1,14 +1,35 @@
 #include "manager/catalog/catalog_writer.h"
 
 #include "manager/catalog/catalog_keys.h"
+#include "manager/catalog/epoch_renewer.h"
 #include "protocol/cluster_map.pb.h"
 #include "protocol/metadata_keys.h"
 
 namespace flowdisk {
+namespace {
+
+std::string make_record_key(const pb::DiskRecord& disk) {
+  if (disk.is_retired() || disk.deletion_time_ms() != 0) {
+    return make_key(disk.is_retired() ? kRetiredDiskPrefix : kDeletedDiskPrefix,
+                    format_disk_id(disk.id()));
+  }
+  return make_key(kDiskPrefix, disk.name());
+}
+
+/// Returns the minimum for a revocation that must end no attachment.
+uint32_t get_minimum_attach_epoch(const pb::DiskRecord& disk) {
+  // The previous owner in a migration may still complete its requests.
+  return disk.standby_host().empty() && !has_open_sealer_epoch(disk)
+             ? std::max(disk.minimum_attach_epoch(), get_oldest_owner_epoch(disk))
+             : disk.minimum_attach_epoch();
+}
+
+}  // namespace
 
 std::vector<Mutation>& CatalogChange::get_open_transaction() {
-  // The record and its revocation, and the deletion of the previous key of each.
-  constexpr size_t kMaxDiskMutations = 4;
+  // The record and its revocation, the deletion of the previous key of each, and a snapshot or a
+  // successor.
+  constexpr size_t kMaxDiskMutations = 5;
   if (transactions_.empty() ||
       transactions_.back().mutations.size() + kMaxDiskMutations +
               kEventMutationCount * (transactions_.back().events.size() + 1) >
@@ -18,46 +39,79 @@ std::vector<Mutation>& CatalogChange::get_open_transaction() {
   return transactions_.back().mutations;
 }
 
-uint64_t CatalogChange::add_revocation(std::vector<Mutation>& mutations, const pb::DiskRecord& disk,
-                                       uint32_t minimum_attach_epoch, bool is_deleted) {
+void CatalogChange::add_revocation(std::vector<Mutation>& mutations, pb::DiskRecord& disk,
+                                   uint32_t minimum_attach_epoch, bool is_deleted) {
   pb::Revocation revocation;
   revocation.set_disk(disk.id());
   revocation.set_minimum_attach_epoch(minimum_attach_epoch);
   revocation.set_is_deleted(is_deleted);
   revocation.set_deletion_count(disk.deletion_count());
   revocation.set_migration_epoch(disk.migration_epoch());
+  if (is_reader(disk)) {
+    *revocation.mutable_read_snapshot() = disk.view().ancestors(0);
+  } else if (disk.has_layers() && !is_deleted) {
+    *revocation.mutable_layers() = disk.layers();
+  }
   const uint64_t sequence = leadership_.allocate_revision();
   mutations.push_back({make_key(kRevocationPrefix, sequence), revocation.SerializeAsString()});
   if (disk.revocation_sequence() != 0) {
     mutations.push_back({make_key(kRevocationPrefix, disk.revocation_sequence()), std::nullopt});
   }
-  return sequence;
+  disk.set_revocation_sequence(sequence);
+  disk.set_minimum_attach_epoch(minimum_attach_epoch);
+}
+
+void CatalogChange::add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) const {
+  disk.set_revision(revision_);
+  mutations.push_back({make_record_key(disk), disk.SerializeAsString()});
 }
 
 void CatalogChange::put_disk(pb::DiskRecord disk) {
-  disk.set_revision(revision_);
-  get_open_transaction().push_back(make_put(disk));
+  add_record(get_open_transaction(), std::move(disk));
 }
 
 void CatalogChange::put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch) {
   std::vector<Mutation>& mutations = get_open_transaction();
-  disk.set_revocation_sequence(add_revocation(mutations, disk, minimum_attach_epoch, false));
-  disk.set_revision(revision_);
-  mutations.push_back(make_put(disk));
+  add_revocation(mutations, disk, minimum_attach_epoch, false);
+  add_record(mutations, std::move(disk));
+}
+
+void CatalogChange::put_layers(pb::DiskRecord disk) {
+  const uint32_t minimum_attach_epoch = get_minimum_attach_epoch(disk);
+  put_disk_and_revoke(std::move(disk), minimum_attach_epoch);
+}
+
+void CatalogChange::put_layers(pb::DiskRecord disk, pb::SnapshotRecord snapshot) {
+  put_layers(std::move(disk));
+  add_snapshot(transactions_.back().mutations, std::move(snapshot));
+}
+
+void CatalogChange::add_snapshot(std::vector<Mutation>& mutations, pb::SnapshotRecord snapshot) {
+  snapshot.set_sequence(leadership_.allocate_revision());
+  mutations.push_back(
+      {make_key(kSnapshotPrefix, format_snapshot_id(snapshot.id())), snapshot.SerializeAsString()});
+}
+
+void CatalogChange::put_snapshot(pb::SnapshotRecord snapshot) {
+  add_snapshot(get_open_transaction(), std::move(snapshot));
+}
+
+void CatalogChange::delete_snapshot(const pb::SnapshotRecord& snapshot) {
+  get_open_transaction().push_back(
+      {make_key(kSnapshotPrefix, format_snapshot_id(snapshot.id())), std::nullopt});
 }
 
 void CatalogChange::rename_disk(pb::DiskRecord disk, const std::string& name) {
   std::vector<Mutation>& mutations = get_open_transaction();
   mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
   disk.set_name(name);
-  disk.set_revision(revision_);
-  mutations.push_back(make_put(disk));
+  add_record(mutations, std::move(disk));
 }
 
 void CatalogChange::delete_disk(pb::DiskRecord disk) {
   std::vector<Mutation>& mutations = get_open_transaction();
   disk.set_deletion_count(disk.deletion_count() + 1);
-  disk.set_revocation_sequence(add_revocation(mutations, disk, disk.attach_epoch() + 1, false));
+  add_revocation(mutations, disk, disk.attach_epoch() + 1, false);
   mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
   mutations.push_back(
       {make_key(kDeletedDiskPrefix, format_disk_id(disk.id())), disk.SerializeAsString()});
@@ -68,15 +122,49 @@ void CatalogChange::finish_recovery(DiskId id) {
       {make_key(kDeletedDiskPrefix, format_disk_id(id)), std::nullopt});
 }
 
-void CatalogChange::purge_disk(const pb::DiskRecord& disk) {
+void CatalogChange::add_retired_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) {
+  disk.set_is_retired(true);
+  disk.clear_host();
+  disk.clear_standby_host();
+  // After a metadata restore, the servers show that the disk has given up its name.
+  disk.set_deletion_count(disk.deletion_count() + (is_reader(disk) ? 0 : 1));
+  add_revocation(mutations, disk, disk.attach_epoch() + 1, false);
+  add_record(mutations, std::move(disk));
+}
+
+void CatalogChange::purge_disk(pb::DiskRecord disk) {
+  if (!may_have_snapshots(disk) && !is_reader(disk)) {
+    drop_disk(std::move(disk));
+    return;
+  }
+  // `LayerCollector` does the rest.
+  std::vector<Mutation>& mutations = get_open_transaction();
+  mutations.push_back({make_record_key(disk), std::nullopt});
+  add_retired_record(mutations, std::move(disk));
+}
+
+void CatalogChange::replace_disk(pb::DiskRecord disk, pb::DiskRecord successor) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  if (make_record_key(disk) != make_record_key(successor)) {
+    mutations.push_back({make_record_key(disk), std::nullopt});
+  }
+  add_retired_record(mutations, std::move(disk));
+  add_record(mutations, std::move(successor));
+}
+
+void CatalogChange::drop_disk(pb::DiskRecord disk) {
   std::vector<Mutation>& mutations = get_open_transaction();
   // Also for a disk without data, which a metadata restore would put in the place of its successor.
   add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
-  // Another disk may have the name of a deleted one.
-  mutations.push_back({disk.deletion_time_ms() != 0
-                           ? make_key(kDeletedDiskPrefix, format_disk_id(disk.id()))
-                           : make_key(kDiskPrefix, disk.name()),
-                       std::nullopt});
+  mutations.push_back({make_record_key(disk), std::nullopt});
+}
+
+void CatalogChange::remove_reader(const pb::DiskRecord& reader) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  if (reader.revocation_sequence() != 0) {
+    mutations.push_back({make_key(kRevocationPrefix, reader.revocation_sequence()), std::nullopt});
+  }
+  mutations.push_back({make_record_key(reader), std::nullopt});
 }
 
 void CatalogChange::delete_orphan(DiskId id) {
@@ -104,7 +192,7 @@ void CatalogChange::add_event(pb::EventRecord::Type type, const std::string& cli
   pb::EventRecord& event = transactions_.back().events.emplace_back();
   event.set_type(type);
   event.set_client_name(client_name);
-  event.set_disk_name(disk.name());
+  event.set_disk_name(get_export_name(disk));
   event.set_disk_id(disk.id());
   event.set_node_name(host);
   event.set_message(fmt::format("{} {}", client_name, action));

@@ -19,6 +19,7 @@ class CatalogChange {
   /// The revision of the records that this change writes.
   uint64_t get_revision() const { return revision_; }
 
+  /// Also for a deleted or a retired disk.
   void put_disk(pb::DiskRecord disk);
   /// Also makes the servers refuse every attach epoch below `minimum_attach_epoch`.
   void put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch);
@@ -28,8 +29,21 @@ class CatalogChange {
   void rename_disk(pb::DiskRecord disk, const std::string& name);
   /// Follows the `put_disk` of a disk that was deleted, in its transaction.
   void finish_recovery(DiskId id);
-  /// Removes a disk, deleted or not, and makes the servers drop its data.
-  void purge_disk(const pb::DiskRecord& disk);
+  /// Removes a disk, deleted or not, with its snapshots. The servers drop the data that no clone
+  /// uses, and refuse a reader.
+  void purge_disk(pb::DiskRecord disk);
+  /// Retires `disk`, whose snapshots pass to `successor`.
+  void replace_disk(pb::DiskRecord disk, pb::DiskRecord successor);
+  /// Removes the record, under any prefix, and makes the servers drop all its layers.
+  void drop_disk(pb::DiskRecord disk);
+  /// Removes the record of a reader, retired or not, and its revocation.
+  void remove_reader(const pb::DiskRecord& reader);
+  /// Also tells the servers of `disk.layers()`.
+  void put_layers(pb::DiskRecord disk);
+  /// Both in one transaction.
+  void put_layers(pb::DiskRecord disk, pb::SnapshotRecord snapshot);
+  void put_snapshot(pb::SnapshotRecord snapshot);
+  void delete_snapshot(const pb::SnapshotRecord& snapshot);
   /// Makes the servers drop the data of a disk that has no record.
   void delete_orphan(DiskId id);
   void put_policy(pb::PolicyRecord policy);
@@ -53,9 +67,13 @@ class CatalogChange {
 
   /// Returns a transaction with room for one disk's mutations and its event.
   std::vector<Mutation>& get_open_transaction();
-  /// Returns the sequence of the new revocation, which replaces the disk's previous one.
-  uint64_t add_revocation(std::vector<Mutation>& mutations, const pb::DiskRecord& disk,
-                          uint32_t minimum_attach_epoch, bool is_deleted);
+  void add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) const;
+  void add_snapshot(std::vector<Mutation>& mutations, pb::SnapshotRecord snapshot);
+  /// Leaves the record's previous key in place.
+  void add_retired_record(std::vector<Mutation>& mutations, pb::DiskRecord disk);
+  /// Replaces the disk's previous revocation, and notes that in `disk`.
+  void add_revocation(std::vector<Mutation>& mutations, pb::DiskRecord& disk,
+                      uint32_t minimum_attach_epoch, bool is_deleted);
 
   Leadership& leadership_;
   uint64_t revision_;

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "manager/snapshots/clones.h"
 #include "manager/status/space_status.h"
 
 namespace flowdisk {
@@ -127,7 +128,9 @@ void DiskPurger::request_disk_usages(const std::vector<ServerId>& full_servers) 
   pb::DiskUsageRequest& request = *message.mutable_disk_usage_request();
   request.mutable_disks()->Assign(purged_disks_.begin(), purged_disks_.end());
   for (const auto& [id, disk] : state_.catalog.get_deleted_disks()) {
-    request.add_disks(disk.id());
+    for (const DiskId part : list_lineage_disks(state_.catalog, disk)) {
+      request.add_disks(part);
+    }
   }
   state_.peers.send_to_peer(Role::kServer, state_.pool.get_map().servers(server).name(), message);
 }
@@ -176,15 +179,30 @@ void DiskPurger::plan_space_purges(const pb::ServerReport& report, CatalogChange
     const auto usage = usages.find(disk);
     return usage == usages.end() ? 0 : shortage->usage_share * usage->second;
   };
+  // A purge frees the layers of a disk's rollbacks too, and counts for nothing while it has a
+  // clone.
+  const DiskIdSet origins = list_clone_origins(state_.catalog);
+  const auto get_freed_bytes = [&](const pb::DiskRecord& disk) {
+    double bytes = 0;
+    for (const DiskId part : list_lineage_disks(state_.catalog, disk)) {
+      bytes += get_bytes(part);
+    }
+    return origins.contains(get_lineage(disk)) ? 0 : bytes;
+  };
   // The data of a disk that has been purged since is about to go.
   double used_bytes = shortage->used_bytes;
-  for (const auto& [disk, bytes] : usages) {
-    used_bytes -= state_.catalog.find_disk(disk) == nullptr ? get_bytes(disk) : 0;
+  for (const auto& [id, bytes] : usages) {
+    const pb::DiskRecord* disk = state_.catalog.find_any_disk(id);
+    const pb::DiskRecord* owner =
+        disk != nullptr ? state_.catalog.find_lineage_disk(get_lineage(*disk)) : nullptr;
+    const bool is_kept = (disk != nullptr && origins.contains(get_lineage(*disk))) ||
+                         (owner != nullptr && owner->deletion_time_ms() == 0);
+    used_bytes -= is_kept ? 0 : get_bytes(id);
   }
   const std::vector<const pb::DiskRecord*> disks = list_disks();
   double deleted_bytes = 0;
   for (const pb::DiskRecord* disk : disks) {
-    deleted_bytes += get_bytes(disk->id());
+    deleted_bytes += get_freed_bytes(*disk);
   }
   const double excess_bytes =
       used_bytes + deleted_bytes - kNearlyFullFraction * shortage->limit_bytes;
@@ -200,11 +218,12 @@ void DiskPurger::plan_space_purges(const pb::ServerReport& report, CatalogChange
   // Keeps the newest disks that fit, and so also an old one that is too small to matter.
   double kept_bytes = std::max(deleted_bytes - excess_bytes - relief_bytes, relief_bytes / 2);
   for (const pb::DiskRecord* disk : std::views::reverse(disks)) {
-    if (get_bytes(disk->id()) <= kept_bytes) {
-      kept_bytes -= get_bytes(disk->id());
+    if (const double bytes = get_freed_bytes(*disk); bytes <= kept_bytes) {
+      kept_bytes -= bytes;
     } else {
       plan_purge(*disk, "the pool needs its space", change);
-      purged_disks_.push_back(disk->id());
+      std::ranges::copy(list_lineage_disks(state_.catalog, *disk),
+                        std::back_inserter(purged_disks_));
     }
   }
 }

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "manager/catalog/catalog_keys.h"
+#include "manager/catalog/snapshot_index.h"
 #include "placement/group_reconciler.h"
 #include "placement/holdings.h"
 #include "protocol/catalog.pb.h"
@@ -13,6 +14,8 @@
 
 namespace flowdisk {
 namespace {
+
+using EntryMap = std::map<std::string, std::string, std::less<>>;
 
 /// Above the number of elections, or attachments of one disk, that follow a backup or restore, and
 /// of maps that follow the newest saved one.
@@ -64,15 +67,42 @@ Result<pb::ClusterMap> select_newest_map(std::string_view stored,
   return newest;
 }
 
+/// A deleted disk may have been recovered since the backup, so it must not expire. Without a record
+/// it becomes an orphan, but snapshots need one.
+void restore_deleted_disk(const std::string& value, EntryMap& values) {
+  if (pb::DiskRecord disk; disk.ParseFromString(value) && may_have_snapshots(disk)) {
+    disk.set_name("recovered-" + format_disk_id(disk.id()));
+    disk.clear_deletion_time_ms();
+    disk.clear_policy_name();
+    disk.clear_is_awaiting_share();
+    disk.mutable_rates()->clear_reservation();
+    values[make_key(kDiskPrefix, disk.name())] = disk.SerializeAsString();
+  }
+}
+
+Result<> restore_retired_disks(EntryMap& values) {
+  for (auto entry = values.lower_bound(kRetiredDiskPrefix);
+       entry->first.starts_with(kRetiredDiskPrefix); ++entry) {
+    pb::DiskRecord disk;
+    if (!disk.ParseFromString(entry->second)) {
+      return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry->first);
+    }
+    disk.set_has_unknown_layers(!is_reader(disk));
+    entry->second = disk.SerializeAsString();
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> backup,
                                                    const std::vector<pb::ClusterMap>& server_maps,
                                                    WallTime now) {
-  std::map<std::string, std::string, std::less<>> values;
+  EntryMap values;
   for (MetadataEntry& entry : backup) {
-    // A deleted disk may have been recovered since, so it must not expire. It becomes an orphan.
-    if (!entry.key.starts_with(kDeletedDiskPrefix)) {
+    if (entry.key.starts_with(kDeletedDiskPrefix)) {
+      restore_deleted_disk(entry.value, values);
+    } else {
       values[std::move(entry.key)] = std::move(entry.value);
     }
   }
@@ -120,8 +150,10 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
     disk.set_is_share_estimated(!disk.policy_name().empty() && !disk.host().empty() &&
                                 disk.policy_revision() != 0);
     disk.set_restored_standby_host(disk.standby_host());
+    disk.set_has_unknown_layers(map->snapshots_enabled() && !is_reader(disk));
     values[make_key(kDiskPrefix, disk.name())] = disk.SerializeAsString();
   }
+  FLOWDISK_RETURN_IF_ERROR(restore_retired_disks(values));
 
   std::vector<MetadataEntry> entries;
   entries.reserve(values.size() + 1);

@@ -20,6 +20,9 @@ void sign_migration_record(std::string_view secret, const pb::DiskRecord& disk,
                            pb::Attachment& attachment) {
   pb::DiskRecord record;
   record.set_id(disk.id());
+  if (disk.has_view()) {
+    *record.mutable_view() = disk.view();
+  }
   copy_ownership(disk, record);
   attachment.set_migration_record(record.SerializeAsString());
   attachment.set_migration_token(compute_migration_token(secret, attachment.migration_record()));
@@ -34,6 +37,7 @@ std::optional<pb::DiskRecord> verify_migration_record(std::string_view secret,
                        compute_migration_token(secret, attachment.migration_record())) &&
       record.ParseFromString(attachment.migration_record()) && record.id() == attachment.disk() &&
       record.attach_epoch() == attachment.attach_epoch() &&
+      record.view().SerializeAsString() == attachment.view().SerializeAsString() &&
       (host == record.host() || host == record.standby_host());
   return is_valid ? std::optional(std::move(record)) : std::nullopt;
 }

@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "manager/catalog/metadata_restore.h"
+#include "protocol/layer_table.h"
 
 namespace flowdisk {
 namespace {
@@ -96,6 +97,13 @@ void OrphanTable::send_request() {
                                   ? disk.attach_epoch() + (disk.host().empty() ? 1 : 0)
                                   : std::numeric_limits<uint32_t>::max());
   }
+  for (const auto& [id, disk] : catalog_.get_retired_disks()) {
+    if (!is_reader(disk)) {
+      request.add_known_disks(disk.id());
+      // Only a deletion is above this.
+      request.add_attach_epochs(std::numeric_limits<uint32_t>::max() - 1);
+    }
+  }
   request.mutable_orphans()->Assign(queried_orphans_.begin(), queried_orphans_.end());
   peers_.send_to_peer(Role::kServer, server, message);
   if (!unasked_servers_.empty()) {
@@ -104,6 +112,17 @@ void OrphanTable::send_request() {
 }
 
 void OrphanTable::handle_report(const std::string& server, const pb::OrphanReport& report) {
+  for (const pb::DiskLayerState& entry : report.layer_states()) {
+    merge_layer_state(layer_states_[entry.disk()], entry.state());
+  }
+  for (const pb::Revocation& revocation : report.revocations()) {
+    if (revocation.is_deleted()) {
+      release_layers(*layer_states_[revocation.disk()].mutable_table(), 0, kMaxLayer);
+    }
+  }
+  if (report.request_id() == 0) {
+    return;
+  }
   if (Scan* scan = find_value(scans_, server)) {
     scan->report = report;
   }
@@ -115,6 +134,21 @@ void OrphanTable::handle_report(const std::string& server, const pb::OrphanRepor
   if (queried_orphans_.size() > previous_count) {
     schedule_all_scans();
   }
+}
+
+pb::LayerState OrphanTable::get_layer_state(DiskId disk) const {
+  const pb::LayerState* state = find_value(layer_states_, disk);
+  return state != nullptr ? *state : pb::LayerState();
+}
+
+std::set<DiskLayer> OrphanTable::list_orphan_ancestors() const {
+  std::set<DiskLayer> ancestors;
+  for (const auto& [disk, orphan] : collect_orphans()) {
+    const pb::LayerState state = get_layer_state(disk);
+    std::ranges::transform(state.ancestors(), std::inserter(ancestors, ancestors.end()),
+                           decode_snapshot_id);
+  }
+  return ancestors;
 }
 
 std::map<DiskId, pb::Orphan> OrphanTable::collect_orphans() const {

@@ -21,6 +21,10 @@ class OrphanTable {
   std::map<DiskId, pb::Orphan> collect_orphans() const;
   /// Fails unless current reports cover every group.
   Result<> check_scans_complete() const;
+  /// Returns what the scans so far know of any disk. All layers of a deleted one are released.
+  pb::LayerState get_layer_state(DiskId disk) const;
+  /// Returns the snapshots from which an orphan descends.
+  std::set<DiskLayer> list_orphan_ancestors() const;
 
  private:
   struct Scan {
@@ -41,6 +45,7 @@ class OrphanTable {
   const PoolMonitor& pool_;
   const bool is_restored_;
   NameMap<Scan> scans_;
+  absl::flat_hash_map<DiskId, pb::LayerState> layer_states_;
   std::set<std::string> unasked_servers_;
   std::set<DiskId> queried_orphans_;
   uint64_t request_count_ = 0;

@@ -92,6 +92,15 @@ void raise_migration_epoch(pb::DiskRecord& disk) {
                                                                                    : epoch);
 }
 
+void advance_attach_epoch(pb::DiskRecord& disk) {
+  disk.clear_detachments_since_restore();
+  // The epoch 0 would pass for a release.
+  if (has_restored_owner(disk) && disk.attach_epoch() != 0) {
+    disk.set_restored_attach_epoch(disk.attach_epoch());
+  }
+  disk.set_attach_epoch(std::max(disk.attach_epoch(), disk.attach_epoch_floor()) + 1);
+}
+
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
   const uint64_t generation =
       host == disk.standby_host() ? get_export_generation(disk, host) : revision;
@@ -100,12 +109,7 @@ void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision) {
   }
   disk.set_host(std::move(host));
   disk.clear_standby_host();
-  disk.clear_detachments_since_restore();
-  // The epoch 0 would pass for a release.
-  if (has_restored_owner(disk) && disk.attach_epoch() != 0) {
-    disk.set_restored_attach_epoch(disk.attach_epoch());
-  }
-  disk.set_attach_epoch(std::max(disk.attach_epoch(), disk.attach_epoch_floor()) + 1);
+  advance_attach_epoch(disk);
   set_export_generation(disk, disk.host(), generation);
 }
 

@@ -32,6 +32,8 @@ inline bool is_migration_open(uint32_t migration_epoch) { return migration_epoch
 /// has a standby host. The servers learn of it from the next revocation.
 void raise_migration_epoch(pb::DiskRecord& disk);
 
+/// Ends the restored ownership too, so the caller must have passed `restore_guard.h`.
+void advance_attach_epoch(pb::DiskRecord& disk);
 /// Makes `host` the owner under a new attach epoch, and ends any migration. The standby host keeps
 /// its export. Any other host gets a new one, whose generation is `revision`.
 void assign_owner(pb::DiskRecord& disk, std::string host, uint64_t revision);

@@ -37,6 +37,13 @@ bool has_unreported_migration(const AccessTable::DiskAccess& access, const pb::D
   return access.migration_epoch > disk.migration_epoch() && (is_open || disk.host().empty());
 }
 
+/// A server opens only a detached disk, for a snapshot, so its session is no attachment.
+bool has_later_owner(const LeaderState& state, const AccessTable::DiskAccess& access,
+                     const pb::DiskRecord& disk) {
+  return access.owner_attach_epoch > disk.attach_epoch() &&
+         !find_server(state.pool.get_map(), access.owner_name);
+}
+
 bool has_restored_migration(const pb::DiskRecord& disk) {
   return has_restored_owner(disk) && !disk.standby_host().empty() &&
          disk.migration_epoch() < disk.attach_epoch_floor();
@@ -67,7 +74,7 @@ Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecor
     return {};
   }
   const AccessTable::DiskAccess access = state.access.get_access(disk.id());
-  if (access.owner_attach_epoch > disk.attach_epoch()) {
+  if (has_later_owner(state, access, disk)) {
     if (access.owner_name.empty()) {
       return make_error(ErrorCode::kConflict,
                         "disk {} was attached after the restored backup, and no host has reported "
@@ -164,7 +171,7 @@ pb::DiskRecord assume_unreported_owner(const LeaderState& state, const pb::DiskR
   }
   pb::DiskRecord disk = stored;
   const AccessTable::DiskAccess access = state.access.get_access(disk.id());
-  if (access.owner_attach_epoch > disk.attach_epoch()) {
+  if (has_later_owner(state, access, disk)) {
     disk.set_host(access.owner_name);
     disk.clear_standby_host();
     record_fenced_hosts(stored, disk);

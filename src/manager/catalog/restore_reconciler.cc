@@ -96,6 +96,10 @@ void end_recorded_migration(pb::DiskRecord& disk) {
 void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogChange& change) {
   spdlog::info("attach epoch {} of disk {} ended after the backup", disk.attach_epoch(),
                disk.name());
+  if (is_reader(disk)) {
+    change.purge_disk(std::move(disk));
+    return;
+  }
   const pb::DiskRecord before = disk;
   disk.clear_host();
   disk.clear_standby_host();
@@ -108,6 +112,10 @@ void end_attachment(pb::DiskRecord disk, uint32_t minimum_attach_epoch, CatalogC
 
 void repeat_revocation(const pb::DiskRecord& disk, const pb::Revocation& revocation,
                        CatalogChange& change) {
+  if (revocation.is_deleted() && disk.has_unknown_layers() && disk.lineage() != 0) {
+    // `recover_layers` saves the snapshots of its predecessors.
+    return;
+  }
   if (revocation.is_deleted()) {
     spdlog::info("disk {} was deleted after the backup", disk.name());
     change.purge_disk(disk);
@@ -323,7 +331,7 @@ void RestoreReconciler::repeat_later_commands(const pb::DiskRecord& stored,
 
 std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
     const pb::Attachment& attachment) const {
-  if (catalog_.is_deleted(attachment.disk())) {
+  if (catalog_.is_deleted(attachment.disk()) || attachment.view().is_read_only()) {
     return std::nullopt;
   }
   const bool is_name_free =
@@ -332,6 +340,11 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
   disk.set_id(attachment.disk());
   disk.set_name(is_name_free ? attachment.name() : fmt::format("recovered-{:016x}", disk.id()));
   disk.set_attach_epoch_floor(restore_epoch_);
+  disk.set_has_unknown_layers(pool_.get_map().snapshots_enabled());
+  if (!attachment.view().ancestors().empty()) {
+    *disk.mutable_view() = attachment.view();
+    disk.mutable_view()->DiscardUnknownFields();
+  }
   *disk.mutable_rates() = attachment.policy();
   disk.mutable_rates()->DiscardUnknownFields();
   for (const auto& [name, policy] : catalog_.get_policies()) {
@@ -350,7 +363,7 @@ NameMap<const pb::Attachment*> RestoreReconciler::list_misnamed_attachments(
   for (const pb::Attachment& attachment : inventory.attachments()) {
     const pb::DiskRecord* disk = catalog_.find_disk(attachment.disk());
     // The event token proves that the disk had this name.
-    if (disk != nullptr && has_restored_owner(*disk) && disk->host() == host &&
+    if (disk != nullptr && !is_reader(*disk) && has_restored_owner(*disk) && disk->host() == host &&
         disk->attach_epoch() == attachment.attach_epoch() && disk->name() != attachment.name() &&
         are_tokens_equal(attachment.event_token(),
                          compute_event_token(secret_, disk->id(), attachment.name(), host)) &&
@@ -409,8 +422,9 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
     listed_ids.insert(id);
     const std::optional<pb::DiskRecord> migration =
         verify_migration_record(secret_, attachment, host);
-    if ((!migration && !verify_attachment_token(attachment.token(), secret_, id,
-                                                attachment.attach_epoch(), host)) ||
+    if ((!migration &&
+         !verify_attachment_token(attachment.token(), secret_, id, attachment.attach_epoch(), host,
+                                  attachment.view())) ||
         !owned_ids.insert(id).second) {
       continue;
     }

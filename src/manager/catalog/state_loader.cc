@@ -25,7 +25,8 @@ MetadataRange make_prefix_range(std::string_view prefix, size_t limit = kPageEnt
 std::vector<RangePager> list_ranges(const pb::LeaderRecord& leader) {
   std::vector<MetadataRange> ranges{
       make_prefix_range(kEventPrefix),          make_prefix_range(kDiskPrefix),
-      make_prefix_range(kDeletedDiskPrefix),    make_prefix_range(kPolicyPrefix),
+      make_prefix_range(kDeletedDiskPrefix),    make_prefix_range(kRetiredDiskPrefix),
+      make_prefix_range(kSnapshotPrefix),       make_prefix_range(kPolicyPrefix),
       {.start_key = std::string(kCapacityKey)}, {.start_key = std::string(kSecretKey)},
       {.start_key = std::string(kMapKey)}};
   ranges.insert(ranges.begin(), make_prefix_range(kReleasedWritePrefix, kPageBatchCount));

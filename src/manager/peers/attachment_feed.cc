@@ -68,6 +68,11 @@ void AttachmentFeed::handle_disk_changed(const pb::DiskRecord* before,
   if (state == nullptr) {
     return;
   }
+  if (after->sealer_attach_epoch() == before->attach_epoch() + 1 &&
+      state->released_attach_epoch == before->attach_epoch()) {
+    // A sealer serves no client, so the next owner has no read lease to wait for.
+    state->released_attach_epoch = after->attach_epoch();
+  }
   std::erase_if(state->statuses,
                 [&](const auto& entry) { return !is_exported_by(*after, entry.first); });
   if (before->attach_epoch() != after->attach_epoch() && is_token_held(*before)) {
@@ -152,6 +157,27 @@ bool AttachmentFeed::is_token_held(const pb::DiskRecord& disk) const {
   return is_release_pending(disk.id()) && !disk.host().empty() && !has_restored_owner(disk);
 }
 
+pb::Attachment AttachmentFeed::describe_session(const pb::DiskRecord& disk,
+                                                const std::string& node) const {
+  pb::Attachment attachment;
+  attachment.set_disk(disk.id());
+  attachment.set_name(get_export_name(disk));
+  attachment.set_attach_epoch(disk.attach_epoch());
+  attachment.set_first_layer(disk.layers().sealed_layer());
+  if (disk.has_view()) {
+    *attachment.mutable_view() = disk.view();
+  }
+  attachment.set_token(
+      compute_attachment_token(secret_, disk.id(), disk.attach_epoch(), node, disk.view()));
+  return attachment;
+}
+
+const std::string& AttachmentFeed::get_unrecorded_writes(DiskId disk) const {
+  static const std::string kEmpty;
+  const DiskState* state = find_value(states_, disk);
+  return state != nullptr ? state->unrecorded_writes : kEmpty;
+}
+
 void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::DiskRecord& disk,
                                     const std::string& host) const {
   const bool is_owner = host == disk.host();
@@ -161,11 +187,9 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   if (disk.is_awaiting_share() || (is_held && !keeps_standby)) {
     return;
   }
-  pb::Attachment& attachment = *update.add_attachments();
-  attachment.set_disk(disk.id());
-  attachment.set_name(disk.name());
+  pb::Attachment& attachment = *update.add_attachments() = describe_session(disk, host);
+  attachment.set_bitmap_name(disk.bitmap_name());
   attachment.set_size_bytes(disk.size_bytes());
-  attachment.set_attach_epoch(disk.attach_epoch());
   attachment.set_revision(catalog_.get_attachment_revision(disk));
   // An agent that returns to the first release serves NAME.sock, whatever the generation.
   if (upgrade_.get_pool_version() >= kSecondPoolVersion) {
@@ -180,7 +204,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   }
   attachment.set_is_detaching(detaching_exports_.contains({disk.id(), host}));
   *attachment.mutable_policy() = catalog_.get_enforced_rates(disk);
-  attachment.set_event_token(compute_event_token(secret_, disk.id(), disk.name(), host));
+  attachment.set_event_token(compute_event_token(secret_, disk.id(), attachment.name(), host));
   if (const uint64_t reservation = catalog_.get_configured_rates(disk).reservation();
       reservation > 0 && catalog_.is_aggregated(disk)) {
     pb::SharedReservation& shared = *attachment.mutable_shared_reservation();
@@ -192,9 +216,9 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   }
   if (!is_owner || is_held) {
     attachment.set_is_standby(true);
+    attachment.clear_token();
     return;
   }
-  attachment.set_token(compute_attachment_token(secret_, disk.id(), disk.attach_epoch(), host));
   const DiskState* state = find_value(states_, disk.id());
   released_writes_.send_batches(disk, /*repeats_sent=*/update.is_complete());
   attachment.set_is_previous_epoch_unused(state != nullptr &&

@@ -8,6 +8,14 @@
 namespace flowdisk {
 namespace {
 
+std::string format_policy_command(const pb::DiskRecord& disk) {
+  if (!is_reader(disk)) {
+    return "flowdisk disk set-policy " + disk.name();
+  }
+  return fmt::format("flowdisk snapshot attach {} --host {}{}", get_export_name(disk), disk.host(),
+                     disk.bitmap_name().empty() ? "" : " --since " + disk.bitmap_name());
+}
+
 /// Normal latencies are far shorter, and the periodic reports cannot resolve shorter stalls.
 constexpr double kMinStallSeconds = 2;
 /// A part of the mean latency below this is not worth an operator's action.
@@ -120,7 +128,7 @@ DiskDiagnosis diagnose_limit(const Evidence& evidence) {
                              rates.bandwidth_bytes() > 0);
   const std::string command =
       evidence.disk.policy_name().empty()
-          ? fmt::format("flowdisk disk set-policy {}", evidence.disk.name())
+          ? format_policy_command(evidence.disk)
           : fmt::format("flowdisk policy set {}", evidence.disk.policy_name());
   if (is_bandwidth) {
     return {"bandwidth",

@@ -83,7 +83,9 @@ void add_pool_metrics(MetricSet& metrics, const LeaderState& state) {
       status.survives_machine_loss);
   metrics.add_sample("has_rebuild_space", "1 if the data would fit after the loss of a machine.",
                      status.space.has_rebuild_space);
-  metrics.add_sample("disks", "Number of disks.", state.catalog.get_disks().size());
+  metrics.add_sample("disks", "Number of disks.", state.catalog.get_disk_count());
+  metrics.add_sample("snapshots", "Number of snapshots.",
+                     state.catalog.get_snapshots().get_snapshot_count());
   metrics.add_sample("degraded_groups", "Groups with fewer than two complete copies.",
                      status.groups.degraded_count);
   metrics.add_sample("unavailable_groups", "Groups whose I/O waits.",

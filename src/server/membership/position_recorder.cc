@@ -14,6 +14,10 @@ constexpr Duration kMinInterval = 250ms;
 /// Limits the servers' own records to 256 per second. See `kBlockServerCount` for the others.
 constexpr Duration kIntervalPerServer = Duration(1s) / 256;
 constexpr Duration kOverdueDelay = 500ms;
+/// A waiter shortens the interval by this factor. It bounds etcd's load during many snapshots.
+constexpr int kWaiterSpeedup = 10;
+/// Above the disks of one `snapshot create`.
+constexpr size_t kMaxWaiterCount = 1 << 15;
 
 StorePosition read_position(const BlockStore& store) {
   const Result<pb::ClusterMap> saved_map = parse_cluster_map(store.get_label());
@@ -47,6 +51,33 @@ void PositionRecorder::add_peer_position(uint64_t incarnation, StorePosition pos
 void PositionRecorder::commit_within(Duration delay) {
   if (maps_.has_joined() && timer_.is_pending()) {
     timer_.start_no_later_than(loop_.now() + delay);
+  }
+}
+
+bool PositionRecorder::wait_until_recorded(Task on_recorded) {
+  if (committed_sequence_ >= written_position_.sequence) {
+    on_recorded();
+  } else if (waiters_.size() < kMaxWaiterCount) {
+    waiters_.emplace_back(written_position_.sequence, std::move(on_recorded));
+    advance_commit();
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void PositionRecorder::advance_commit() {
+  commit_within(std::max(loop_.now(), commit_time_ + get_interval() / kWaiterSpeedup) -
+                loop_.now());
+}
+
+void PositionRecorder::finish_commit() {
+  timer_.start_no_later_than(commit_time_ + get_interval());
+  for (; !waiters_.empty() && waiters_.front().first <= committed_sequence_; waiters_.pop_front()) {
+    waiters_.front().second();
+  }
+  if (!waiters_.empty()) {
+    advance_commit();
   }
 }
 
@@ -122,18 +153,18 @@ void PositionRecorder::read_revision() {
 }
 
 void PositionRecorder::commit_record() {
-  const Time next_time = loop_.now() + get_interval();
+  commit_time_ = loop_.now();
   std::optional<MetadataTransaction> transaction = create_transaction();
   if (!transaction) {
     committed_sequence_ = written_position_.sequence;
     attempt_time_.reset();
-    return timer_.start_no_later_than(next_time);
+    return finish_commit();
   }
   attempt_time_ = attempt_time_.value_or(loop_.now());
   transaction->conditions = {{get_own_key(), *revision_}};
   std::string value = *transaction->mutations.front().value;
   metadata_.commit(std::move(*transaction),
-                   lifetime_.guard([this, next_time, sequence = written_position_.sequence,
+                   lifetime_.guard([this, sequence = written_position_.sequence,
                                     value = std::move(value)](const Result<int64_t>& result) {
                      revision_ = result ? std::optional(*result) : std::nullopt;
                      if (result) {
@@ -141,7 +172,7 @@ void PositionRecorder::commit_record() {
                        committed_sequence_ = sequence;
                        attempt_time_.reset();
                      }
-                     timer_.start_no_later_than(next_time);
+                     finish_commit();
                    }));
 }
 

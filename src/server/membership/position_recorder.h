@@ -2,6 +2,7 @@
 // for the current one. The key is the server's own, because a change of the map reaches every node.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 
@@ -41,6 +42,9 @@ class PositionRecorder {
   void add_peer_position(uint64_t incarnation, StorePosition position);
   /// Advances the next commit, unless one is in flight.
   void commit_within(Duration delay);
+  /// Runs `on_recorded` once etcd has `get_written_position`, perhaps inside this call, and
+  /// advances the next commit. Returns false, and drops the task, if too many wait.
+  bool wait_until_recorded(Task on_recorded);
   /// Returns nothing if etcd has every position. A process that stops commits the result last. It
   /// has no condition, so that it also wins against a commit in flight.
   std::optional<MetadataTransaction> create_transaction() const;
@@ -53,6 +57,9 @@ class PositionRecorder {
   void load_records();
   void read_revision();
   void commit_record();
+  /// Runs the waiters that `committed_sequence_` covers, and sets the time of the next commit.
+  void finish_commit();
+  void advance_commit();
   std::string get_key_prefix() const;
   std::string get_own_key() const;
   Duration get_interval() const;
@@ -74,6 +81,10 @@ class PositionRecorder {
   uint64_t committed_sequence_ = 0;
   /// The start of the first commit since the last one that succeeded.
   std::optional<Time> attempt_time_;
+  /// The start of the latest `commit_record`.
+  Time commit_time_ = Time::min();
+  /// By the sequence that each waits for, ascending.
+  std::deque<std::pair<uint64_t, Task>> waiters_;
   Timer timer_{loop_, [this] { run_step(); }};
   Lifetime lifetime_;
 };

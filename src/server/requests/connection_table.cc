@@ -127,7 +127,8 @@ HostReach ConnectionTable::survey_hosts(Time start_time) {
   // By host name: the connection with the latest echo.
   std::map<std::string_view, const InboundConnection*> reached_hosts;
   for (const auto& [id, connection] : connections_) {
-    if (connection->host_name.empty()) {
+    if (connection->host_name.empty() ||
+        connection->channel->get_peer() == Identity{Role::kServer, connection->host_name}) {
       continue;
     }
     connected_names.insert(connection->host_name);
@@ -206,6 +207,10 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     connection->host_name = message.forwarded_host();
     limit_connections(connection->host_name);
     return {};
+  }
+  // A server that introduces no host is a client itself, through its `DiskSealer`.
+  if (role == Role::kServer && connection->host_name.empty()) {
+    connection->host_name = connection->channel->get_peer().name;
   }
   if (message.has_audit() && !connection->host_name.empty()) {
     answer_audit(*connection, message);

@@ -34,6 +34,22 @@ void send_open_replies(InboundConnection& connection, pb::ClientMessage message,
   connection.send(MessageType::kClient, message);
 }
 
+/// A snapshot's readers have no replay log, so no rollback of this store may pass unnoticed once
+/// the seal is complete. The wait holds no permit, because it would stop I/O while etcd is down.
+void answer_seal(PositionRecorder& positions, const std::weak_ptr<InboundConnection>& connection,
+                 const pb::ClientMessage& message) {
+  const auto send_reply = [connection, message](pb::OpenReply::Status status) {
+    if (const std::shared_ptr<InboundConnection> receiver = connection.lock()) {
+      pb::ClientMessage reply = message;
+      reply.mutable_open_reply()->set_status(status);
+      receiver->send(MessageType::kClient, reply);
+    }
+  };
+  if (!positions.wait_until_recorded(std::bind_front(send_reply, pb::OpenReply::OK))) {
+    send_reply(pb::OpenReply::RETRY_LATER);
+  }
+}
+
 void answer_open(const ServerContext& context, const PeerMonitor& monitor,
                  EpochActivator& activator, const std::shared_ptr<InboundConnection>& connection,
                  const pb::OpenRequest& request) {
@@ -88,11 +104,16 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
     reply.set_first_open_incarnation(context.maps.get_incarnation());
   }
   Task send = [&positions = context.positions, permit = RequestPermit(connection, 0),
+               weak_connection = std::weak_ptr(connection), is_seal = request.sealed_layer() > 0,
                message = std::move(message),
                ranges =
                    context.store.list_in_doubt(request.disk(), decode_session(request.session()))] {
     positions.record_durable_write();
-    send_open_replies(permit.get_connection(), message, ranges);
+    if (is_seal) {
+      answer_seal(positions, weak_connection, message);
+    } else {
+      send_open_replies(permit.get_connection(), message, ranges);
+    }
   };
   if (is_enforced(SafetyRule::kOpenAfterDurable)) {
     context.store.wait_until_durable(std::move(send));

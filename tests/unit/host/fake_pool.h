@@ -55,6 +55,12 @@ class FakeSession final : public DiskSession {
   bool is_idle() const override { return fragments_.empty(); }
   Session get_session() const override { return state_.session; }
   const AllocationMap& get_allocation_map() const override { return allocation_map_; }
+  const AllocationMap& get_change_map() const override { return allocation_map_; }
+  DiskId get_placement_seed() const override { return options_.disk; }
+  Result<> check_can_freeze() const override {
+    return make_error(ErrorCode::kUnavailable, "has no layers");
+  }
+  void freeze_layer(Callback<void(std::optional<LayerId>)> /*on_sealed*/) override {}
   uint32_t get_outstanding_units(ServerId /*server*/) const override { return 0; }
 
  private:

@@ -1,0 +1,2 @@
+pkg_check_modules(backup_libnbd REQUIRED IMPORTED_TARGET GLOBAL libnbd)
+flowdisk_add_library(backup flowdisk_config PkgConfig::backup_libnbd)

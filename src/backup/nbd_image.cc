@@ -1,0 +1,115 @@
+#include "backup/nbd_image.h"
+
+#include <libnbd.h>
+#include <poll.h>
+
+#include <algorithm>
+
+#include "config/failure.h"
+#include "config/interruption.h"
+
+namespace flowdisk::backup {
+namespace {
+
+/// The length of a request is a 32-bit field.
+constexpr uint64_t kMaxStatusBytes = 2 * kGiB;
+constexpr int kPollTimeoutMs = 200;
+/// `NBD_STATE_DIRTY` of QEMU.
+constexpr uint32_t kStateDirty = 1;
+
+int store_extents(void* destination, const char* /*context*/, uint64_t /*offset*/,
+                  uint32_t* entries, size_t entry_count, int* /*error*/) {
+  static_cast<std::vector<uint32_t>*>(destination)->assign(entries, entries + entry_count);
+  return 0;
+}
+
+}  // namespace
+
+NbdImage::NbdImage(std::string name, const std::string& bitmap_name)
+    : name_(std::move(name)), has_bitmap_(!bitmap_name.empty()), handle_(nbd_create(), nbd_close) {
+  FLOWDISK_CHECK(handle_ != nullptr);
+  const std::string context =
+      has_bitmap_ ? "qemu:dirty-bitmap:" + bitmap_name : LIBNBD_CONTEXT_BASE_ALLOCATION;
+  check_result(nbd_add_meta_context(get_handle(), context.c_str()));
+}
+
+NbdImage NbdImage::connect_uri(const std::string& uri, const std::string& bitmap_name) {
+  NbdImage image(uri, bitmap_name);
+  if (nbd_connect_uri(image.get_handle(), uri.c_str()) != 0) {
+    throw Failure("'{}': {}; run this command on the machine of --host", uri, nbd_get_error());
+  }
+  return image;
+}
+
+NbdImage NbdImage::start_server(std::vector<std::string> command, const std::string& name) {
+  NbdImage image(name, "");
+  // The server would print a line for each request that an error or a signal abandons.
+  command.insert(command.begin(), {"sh", "-c", R"(exec "$@" 2>/dev/null)", "sh"});
+  std::vector<char*> words(command.size() + 1);
+  std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
+  image.check_result(nbd_connect_systemd_socket_activation(image.get_handle(), words.data()));
+  return image;
+}
+
+int64_t NbdImage::check_result(int64_t result) const {
+  if (result < 0) {
+    const std::string message = nbd_get_error();
+    // A terminal sends its signal to the server too.
+    check_interruption();
+    throw Failure("'{}': {}", name_, message);
+  }
+  return result;
+}
+
+uint64_t NbdImage::get_size() const { return check_result(nbd_get_size(get_handle())); }
+
+void NbdImage::flush() const { check_result(nbd_flush(get_handle(), 0)); }
+
+void NbdImage::visit_ranges(ByteRange range, absl::FunctionRef<void(ByteRange)> visitor,
+                            absl::FunctionRef<void(uint64_t)> on_progress) const {
+  for (uint64_t offset = range.offset; offset < range.end();) {
+    const uint64_t start = offset;
+    // Pairs of a length and a state.
+    std::vector<uint32_t> entries;
+    const int64_t cookie = check_result(
+        nbd_aio_block_status(get_handle(), std::min(range.end() - offset, kMaxStatusBytes), offset,
+                             {.callback = store_extents, .user_data = &entries}, {}, 0));
+    while (check_result(nbd_aio_command_completed(get_handle(), cookie)) == 0) {
+      poll_images({this});
+    }
+    for (size_t index = 0; index + 1 < entries.size() && offset < range.end(); index += 2) {
+      const uint64_t length = std::min<uint64_t>(entries[index], range.end() - offset);
+      const uint32_t state = entries[index + 1];
+      if (has_bitmap_ ? (state & kStateDirty) != 0 : (state & LIBNBD_STATE_ZERO) == 0) {
+        visitor({offset, length});
+      }
+      offset += length;
+    }
+    if (offset == start) {
+      throw Failure("'{}': the block status of offset {} has no extent", name_, offset);
+    }
+    on_progress(offset - start);
+  }
+}
+
+void poll_images(std::initializer_list<const NbdImage*> images) {
+  std::vector<pollfd> descriptors;
+  for (const NbdImage* image : images) {
+    const unsigned direction = nbd_aio_get_direction(image->get_handle());
+    descriptors.push_back(
+        {.fd = static_cast<int>(image->check_result(nbd_aio_get_fd(image->get_handle()))),
+         .events =
+             static_cast<int16_t>(((direction & LIBNBD_AIO_DIRECTION_READ) != 0 ? POLLIN : 0) |
+                                  ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0 ? POLLOUT : 0))});
+  }
+  poll(descriptors.data(), descriptors.size(), kPollTimeoutMs);
+  check_interruption();
+  auto descriptor = descriptors.begin();
+  for (const NbdImage* image : images) {
+    if ((descriptor++)->revents != 0) {
+      image->check_result(nbd_poll(image->get_handle(), 0));
+    }
+  }
+}
+
+}  // namespace flowdisk::backup

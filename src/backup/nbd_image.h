@@ -1,0 +1,47 @@
+// A client of one NBD export. Everything throws `Failure`.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/types.h"
+
+struct nbd_handle;
+
+namespace flowdisk::backup {
+
+class NbdImage {
+ public:
+  /// With a `bitmap_name`, `visit_ranges` gives that bitmap's dirty ranges. Otherwise it gives the
+  /// ranges that may have data.
+  static NbdImage connect_uri(const std::string& uri, const std::string& bitmap_name = "");
+  /// Starts a server through socket activation, and ends it in the destructor. `name` is for
+  /// errors.
+  static NbdImage start_server(std::vector<std::string> command, const std::string& name);
+
+  nbd_handle* get_handle() const { return handle_.get(); }
+  uint64_t get_size() const;
+  /// Visits ascending parts of `range`. Passes the length of each examined part to `on_progress`.
+  void visit_ranges(ByteRange range, absl::FunctionRef<void(ByteRange)> visitor,
+                    absl::FunctionRef<void(uint64_t)> on_progress) const;
+  void flush() const;
+
+  /// Returns `result` of a call to libnbd, unless it is negative.
+  int64_t check_result(int64_t result) const;
+
+ private:
+  NbdImage(std::string name, const std::string& bitmap_name);
+
+  std::string name_;
+  bool has_bitmap_;
+  std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
+};
+
+/// Waits briefly for the connections, and completes the commands that are answered. Throws after a
+/// signal.
+void poll_images(std::initializer_list<const NbdImage*> images);
+
+}  // namespace flowdisk::backup

@@ -1,0 +1,143 @@
+// The commands "snapshot export" and "disk import".
+#include <absl/cleanup/cleanup.h>
+
+#include "backup/image_transfer.h"
+#include "cli/commands.h"
+#include "cli/rate_options.h"
+#include "config/failure.h"
+#include "config/interruption.h"
+
+namespace flowdisk {
+namespace {
+
+using enum Parameter::Kind;
+
+const Parameter kLocalHostOption{"--host", "The host that runs on this machine", kRequired};
+
+/// For the clean-up after a transfer, whose own result matters more.
+void send_or_warn(ApiClient& client, const std::string& method, const std::string& path,
+                  const Document& body) {
+  if (const Result<std::string> result = client.try_request(method, path, body.dump()); !result) {
+    print_warning({{"warning", fmt::format("{} {}: {}", method, path, result.error().message)}});
+  }
+}
+
+/// Returns the snapshot of `disk` that the file of --backing holds.
+Document find_backing_snapshot(const Arguments& arguments, ApiClient& client,
+                               const Document& snapshot) {
+  const auto chain = backup::inspect_image_chain(arguments.get_string("--backing"), "qcow2");
+  backup::check_image_chain(chain);
+  const std::optional<backup::ImageLabel>& label = chain.front().label;
+  if (!label) {
+    arguments.fail("--backing", "expected a file from 'flowdisk snapshot export'");
+  }
+  for (const Document& base : client.list_items("/v1/snapshots", {{"disk", snapshot.at("disk")}})) {
+    if (base.at("id") != label->snapshot_id) {
+      continue;
+    }
+    // Beyond the older size, unwritten sectors must read as zeros.
+    if (chain.front().size_bytes != base.at("size_bytes")) {
+      arguments.fail("--backing",
+                     fmt::format("its size is {}, expected {}", chain.front().size_bytes,
+                                 base.at("size_bytes").dump()));
+    }
+    return base;
+  }
+  arguments.fail(
+      "--backing",
+      fmt::format(
+          "it holds snapshot {} ({}), which disk {} does not have; export without --backing",
+          label->snapshot_id, label->snapshot_name, snapshot.at("disk").dump()));
+}
+
+void check_snapshot_id(ApiClient& client, const std::string& name, const std::string& expected_id) {
+  if (client.get_resource("/v1/snapshots/" + name).at("id") != expected_id) {
+    throw Failure("snapshot '{}' was replaced during this command", name);
+  }
+}
+
+void export_snapshot(const Arguments& arguments) {
+  install_interruption_handlers();
+  ApiClient client(arguments);
+  const std::string path = "/v1/snapshots/" + arguments.get_snapshot_name();
+  const std::string& host = arguments.get_name("--host");
+  const backup::NewImageFile file(arguments.get_string("FILE"));
+  const Document snapshot = client.get_resource(path);
+  backup::ImageLabel label{.snapshot_id = snapshot.at("id"),
+                           .snapshot_name = snapshot.at("snapshot")};
+  backup::ExportBase base;
+  Document body{{"host", host}};
+  if (arguments.contains("--backing")) {
+    const Document older = find_backing_snapshot(arguments, client, snapshot);
+    base = {arguments.get_string("--backing"), older.at("name")};
+    label.base_id = older.at("id");
+    body["since"] = base.bitmap_name;
+  }
+  const Document attachment = send_with_rates(arguments, "POST", path + "/attach", body);
+  const absl::Cleanup detach = [&] {
+    if (std::ranges::count(snapshot.at("hosts"), Document(host)) == 0) {
+      send_or_warn(client, "POST", path + "/detach", {{"host", host}});
+    }
+  };
+  // The attachment keeps both from being deleted, but they may have been replaced before it.
+  check_snapshot_id(client, label.snapshot_name, label.snapshot_id);
+  if (!label.base_id.empty()) {
+    check_snapshot_id(client, snapshot.at("disk").get<std::string>() + "@" + base.bitmap_name,
+                      label.base_id);
+  }
+  const uint64_t copied_bytes = backup::export_image(attachment.at("nbd_uri"), file, base);
+  file.publish_file(label);
+  print_result(arguments, {{"copied_bytes", copied_bytes}}, "");
+}
+
+void import_disk(const Arguments& arguments) {
+  install_interruption_handlers();
+  ApiClient client(arguments);
+  const Path file = arguments.get_string("FILE");
+  const std::string& host = arguments.get_name("--host");
+  const std::string format =
+      arguments.contains("--format") ? arguments.get_choice("--format", {"qcow2", "raw"}) : "qcow2";
+  const std::vector<backup::ImageInfo> chain = backup::inspect_image_chain(file, format);
+  if (!arguments.contains("--trust-chain")) {
+    backup::check_image_chain(chain);
+  }
+  const std::string path = "/v1/disks/" + arguments.get_name();
+  send_with_rates(arguments, "POST", "/v1/disks",
+                  {{"name", arguments.get_name()}, {"size_bytes", chain.front().size_bytes}});
+  absl::Cleanup purge = [&] {
+    send_or_warn(client, "POST", path + "/detach", {{"force", true}});
+    send_or_warn(client, "DELETE", path, {{"purge", true}});
+  };
+  const Document attachment = client.send_request("POST", path + "/attach", {{"host", host}});
+  const uint64_t copied_bytes = backup::import_image(file, format, attachment.at("nbd_uri"));
+  std::move(purge).Cancel();
+  send_or_warn(client, "POST", path + "/detach", Document::object());
+  print_result(arguments, {{"copied_bytes", copied_bytes}}, "");
+}
+
+}  // namespace
+
+Command create_export_command() {
+  return {"export", "Write a snapshot to a new qcow2 file, as a flow of its own",
+          append_rate_options(
+              {kSnapshotParameter,
+               {"FILE", "The qcow2 file to create", kRequired},
+               kLocalHostOption,
+               {"--backing", "An earlier export of the disk; FILE gets only the changes since"},
+               kPolicyOption}),
+          export_snapshot};
+}
+
+Command create_import_command() {
+  return {"import", "Create a disk from an image file and its backing files",
+          append_rate_options(
+              {kNameParameter,
+               {"FILE", "The image file", kRequired},
+               kLocalHostOption,
+               {"--format", "qcow2 (default) or raw"},
+               {"--trust-chain", "Accept backing files that were merged or rebased", kFlag},
+               kPolicyOption}),
+          import_disk};
+}
+
+}  // namespace flowdisk

@@ -1,0 +1,27 @@
+#include "config/interruption.h"
+
+#include <atomic>
+#include <csignal>
+
+#include "config/failure.h"
+
+namespace flowdisk {
+namespace {
+
+std::atomic<int> received_signal = 0;
+
+}  // namespace
+
+void install_interruption_handlers() {
+  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
+    std::signal(number, [](int signal_number) { received_signal = signal_number; });
+  }
+}
+
+void check_interruption() {
+  if (received_signal != 0) {
+    throw Failure("interrupted by signal {}", received_signal.load());
+  }
+}
+
+}  // namespace flowdisk

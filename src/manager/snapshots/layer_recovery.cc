@@ -1,0 +1,70 @@
+#include "manager/snapshots/layer_recovery.h"
+
+#include <spdlog/spdlog.h>
+
+#include "manager/catalog/catalog_keys.h"
+#include "manager/leader_state.h"
+#include "manager/snapshots/clones.h"
+#include "protocol/layer_table.h"
+
+namespace flowdisk {
+namespace {
+
+/// Deletes the snapshots of `disk` that `table` has released, and adds those that it has sealed
+/// since. Returns the newest snapshot of the lineage that remains.
+std::optional<pb::SnapshotRecord> reconcile_snapshots(const LeaderState& state,
+                                                      const pb::DiskRecord& disk,
+                                                      const pb::LayerTable& table,
+                                                      CatalogChange& change) {
+  std::optional<pb::SnapshotRecord> newest;
+  for (const auto* snapshot : state.catalog.get_snapshots().list_snapshots(get_lineage(disk))) {
+    const auto [id, layer] = decode_snapshot_id(snapshot->id());
+    if (!is_released(id == disk.id() ? table : state.orphans.get_layer_state(id).table(), layer)) {
+      newest = *snapshot;
+    } else if (id == disk.id()) {
+      spdlog::info("snapshot {}@{} was deleted after the backup", disk.name(), snapshot->name());
+      change.delete_snapshot(*snapshot);
+    }
+  }
+  for (uint32_t layer = disk.layers().sealed_layer(); layer < table.sealed_layer(); ++layer) {
+    if (!is_released(table, layer)) {
+      newest = make_snapshot(disk, layer);
+      newest->set_name("recovered-" + format_snapshot_id(newest->id()));
+      change.put_snapshot(*newest);
+    }
+  }
+  return newest;
+}
+
+}  // namespace
+
+void recover_layers(const LeaderState& state, const pb::DiskRecord& disk, CatalogChange& change) {
+  const pb::LayerState reported = state.orphans.get_layer_state(disk.id());
+  pb::DiskRecord updated = disk;
+  updated.clear_has_unknown_layers();
+  pb::LayerTable table = disk.layers();
+  merge_layer_table(table, reported.table());
+  table.set_sealed_layer(std::max(table.sealed_layer(), reported.sealed_layer()));
+  if (table.ByteSizeLong() == 0) {
+    change.put_disk(std::move(updated));
+    return;
+  }
+  const auto newest = reconcile_snapshots(state, disk, table, change);
+  *updated.mutable_layers() = table;
+  if (disk.is_retired() || !is_released(table, kMaxLayer)) {
+    change.put_layers(std::move(updated));
+  } else if (!newest) {
+    spdlog::info("disk {} was purged or rolled back after the backup", disk.name());
+    change.purge_disk(std::move(updated));
+  } else {
+    // Its present data has another identifier. The name must not lead to older contents.
+    pb::DiskRecord successor =
+        derive_successor(state.catalog, disk, *newest, state.loop.generate_random() | 1);
+    successor.set_name("recovered-" + format_disk_id(disk.id()));
+    spdlog::warn("disk {} was rolled back after the backup; disk {} has its snapshots", disk.name(),
+                 successor.name());
+    change.replace_disk(std::move(updated), std::move(successor));
+  }
+}
+
+}  // namespace flowdisk

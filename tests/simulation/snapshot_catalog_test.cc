@@ -1,0 +1,280 @@
+// Snapshots, clones and rollbacks with the other operations of the catalog.
+#include "manager/catalog/catalog_keys.h"
+#include "protocol/layer_table.h"
+#include "protocol/metadata_keys.h"
+#include "sim/cluster/metadata_backup.h"
+#include "simulation/snapshot_pool.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+/// "vm" has the snapshots "a" and "b", and "clone" starts from "a". They hold 9 blocks.
+class SnapshotFamily : public testing::Test {
+ protected:
+  SnapshotFamily() {
+    pool.create_disk("vm", "aaaa");
+    pool.take_snapshot("vm@a");
+    pool.write_text("vm", "bb");
+    pool.take_snapshot("vm@b");
+    pool.write_text("vm", "v.v");
+    pool.create_clone("clone", "vm@a");
+    pool.write_text("clone", "...c");
+  }
+
+  SnapshotPool pool;
+};
+
+TEST_F(SnapshotFamily, DeletionFreesExactlyWhatNothingElseHolds) {
+  EXPECT_EQ(pool.count_stored_blocks(), 9);
+  pool.send_request("DELETE", "snapshots/vm@a");
+  EXPECT_EQ(pool.count_stored_blocks(), 9);
+  pool.send_request("DELETE", "snapshots/vm@b");
+  EXPECT_EQ(pool.count_stored_blocks(), 8);
+  EXPECT_EQ(pool.read_text("clone"), "aaac");
+  pool.send_request("DELETE", "disks/clone", {{"purge", true}});
+  EXPECT_EQ(pool.count_stored_blocks(), 4);
+  EXPECT_EQ(pool.read_text("vm"), "vbva");
+}
+
+TEST_F(SnapshotFamily, ClonesOutliveTheirParentsUnderAnotherLeader) {
+  pool.take_snapshot("clone@c");
+  pool.create_clone("grandchild", "clone@c");
+  EXPECT_EQ(pool.read_text("clone@c"), "aaac");
+  for (const std::string name : {"vm", "clone"}) {
+    pool.send_request("DELETE", "disks/" + name, {{"purge", true}});
+  }
+  pool.find_leader()->crash();
+  pool.run_for(5s);
+  EXPECT_EQ(pool.count_stored_blocks(), 5);
+  EXPECT_EQ(pool.read_text("grandchild"), "aaac");
+  pool.send_request("DELETE", "disks/grandchild", {{"purge", true}});
+  EXPECT_EQ(pool.count_stored_blocks(), 0);
+  EXPECT_EQ(pool.count_keys(kRetiredDiskPrefix) + pool.count_keys(kSnapshotPrefix), 0);
+  // One for each purged disk, and none for a reader.
+  EXPECT_EQ(pool.count_keys(kRevocationPrefix), 3);
+}
+
+TEST_F(SnapshotFamily, RollbackKeepsThePolicyAndTheLaterSnapshots) {
+  pool.send_request("PUT", "disks/vm/policy", {{"reservation", 100}, {"limit", 900}});
+  pool.send_request("POST", "disks/vm/resize", {{"size_bytes", kGiB}});
+  pool.attach_export("vm");
+  EXPECT_THAT(pool.get_refusal("POST", "snapshots/vm@a/rollback"), HasSubstr("detach it first"));
+  pool.detach_export("vm");
+  const Json disk = pool.send_request("POST", "snapshots/vm@a/rollback");
+  EXPECT_EQ((Json{disk["size_bytes"], disk["limit"], disk["origin"]}), (Json{kMiB, 900, "vm@a"}));
+  EXPECT_EQ(pool.get_json("status")["reserved_iops"], 100);
+  EXPECT_EQ(pool.read_text("vm"), "aaaa");
+  pool.write_text("vm", "r");
+  pool.take_snapshot("vm@r");
+  pool.send_request("POST", "snapshots/vm@b/rollback");
+  EXPECT_EQ(pool.read_text("vm"), "bbaa");
+  EXPECT_EQ(pool.read_text("vm@r"), "raaa");
+  EXPECT_THAT(pool.list_values("snapshots?disk=vm", "name"), ElementsAre("a", "b", "r"));
+  EXPECT_EQ(pool.count_stored_blocks(), 8);
+  pool.send_request("DELETE", "disks/vm", {{"purge", true}});
+  EXPECT_EQ(pool.count_stored_blocks(), 5);
+}
+
+TEST_F(SnapshotFamily, DeletedDiskReturnsWithItsSnapshotsAndItsOrigin) {
+  pool.attach_export("vm@b");
+  EXPECT_THAT(pool.get_refusal("DELETE", "disks/vm"), HasSubstr("detach it first"));
+  pool.detach_export("vm@b");
+  pool.send_request("DELETE", "disks/clone");
+  pool.send_request("DELETE", "snapshots/vm@a");
+  pool.send_request("DELETE", "disks/vm");
+  pool.create_disk("vm", "n");
+  EXPECT_THAT(pool.list_values("snapshots", "snapshot"), IsEmpty());
+  pool.run_for(3s);
+  pool.send_request("POST", "deleted-disks/vm/recover", {{"name", "old"}});
+  pool.send_request("POST", "deleted-disks/clone/recover");
+  EXPECT_EQ(pool.read_text("old@b"), "bbaa");
+  EXPECT_EQ(pool.read_text("clone"), "aaac");
+}
+
+TEST_F(SnapshotFamily, ReadersAreFlowsUnderTheirOwnPolicy) {
+  pool.send_request("POST", "policies",
+                    {{"name", "backups"}, {"type", "aggregated"}, {"limit", 400}});
+  for (const std::string host : {"host-0", "host-1"}) {
+    const Json body{{"host", host}, {"policy", "backups"}};
+    const Json attached = pool.send_request("POST", "snapshots/vm@b/attach", body);
+    EXPECT_EQ(CharacterClient(pool, get_socket_path(attached)).read_text(), "bbaa");
+  }
+  const Json flows = pool.get_json("flows")["items"];
+  ASSERT_EQ(flows.size(), 2);
+  EXPECT_LE(flows[0]["limit"].get<int>() + flows[1]["limit"].get<int>(), 400);
+  EXPECT_EQ((Json{flows[1]["name"], flows[1]["disk"]}), (Json{"vm@b@host-1", "vm@b"}));
+  EXPECT_EQ(pool.get_json("status")["disk_count"], 2);
+  EXPECT_THAT(pool.get_refusal("POST", "disks/vm@b@host-1/resize", {{"size_bytes", kGiB}}),
+              HasSubstr("only a snapshot's name"));
+  EXPECT_THAT(
+      pool.get_refusal("POST", "snapshots/vm@b/attach", {{"host", "host-0"}, {"since", "a"}}),
+      HasSubstr("detach it first"));
+  EXPECT_THAT(pool.list_values("events?type=snapshot_attached", "client"),
+              ElementsAre("admin", "admin"));
+}
+
+TEST_F(SnapshotFamily, InvalidEntryRefusesTheWholeRequest) {
+  for (const auto& [name, text] :
+       std::map<std::string, std::string>{{"vm@a", "already exists"},
+                                          {"missing@a", "does not exist"},
+                                          {"clone@y", "twice"},
+                                          {"vm", "DISK@NAME"},
+                                          {"vm@a@b", "NAME of"}}) {
+    EXPECT_THAT(pool.get_refusal("POST", "snapshots", {{"snapshots", {"clone@x", name}}}),
+                HasSubstr(text));
+  }
+  EXPECT_THAT(
+      pool.get_refusal("POST", "disks", {{"name", "x"}, {"from", "vm@a"}, {"size_bytes", 512}}),
+      HasSubstr("below the size"));
+  const Json page = pool.get_json("snapshots?limit=1");
+  EXPECT_THAT(pool.list_values("snapshots?after=" + page.at("next").get<std::string>(), "snapshot"),
+              ElementsAre("vm@b"));
+}
+
+TEST_F(SnapshotFamily, UsedBytesCoverTheSnapshotsAndExcludeTheOrigin) {
+  const auto count_blocks = [&](const std::string& name) {
+    return pool.get_json("disks/" + name + "/space").at("used_bytes").get<double>() /
+           kCharacterBytes;
+  };
+  EXPECT_EQ(count_blocks("vm"), 8);
+  EXPECT_EQ(count_blocks("clone"), 1);
+  pool.send_request("POST", "snapshots/vm@a/rollback");
+  pool.write_text("vm", "r");
+  pool.get_server(0).crash();
+  pool.run_for(10s);
+  EXPECT_EQ(count_blocks("vm"), 7);
+}
+
+TEST_F(SnapshotFamily, HookCannotAttachAClone) {
+  pool.create_clone("unused", "vm@a");
+  std::optional<ApiResponse> response;
+  pool.find_leader()->get_role().handle_request(
+      {.method = "POST",
+       .path = "/v1/disks/unused/attach",
+       .body = R"({"host": "host-1"})",
+       .role = Role::kHook,
+       .client_name = "host-1"},
+      [&](ApiResponse result) { response = std::move(result); });
+  ASSERT_TRUE(pool.wait_until([&] { return response.has_value(); }));
+  EXPECT_EQ(response->status, 403) << response->body;
+}
+
+/// Returns the size of what etcd, the agents and the stores keep, apart from data and events.
+std::vector<size_t> measure_records(SnapshotPool& pool) {
+  pool.run_for(5s);
+  std::vector<size_t> sizes{pool.count_keys("") - pool.count_keys(kEventPrefix),
+                            pool.get_host(1).state_file.contents.size()};
+  for (ServerNode* server : pool.get_servers()) {
+    sizes.push_back(0);
+    server->get_role().get_store()->visit_fences([&](DiskId, Session) { ++sizes.back(); });
+  }
+  return sizes;
+}
+
+TEST_F(SnapshotFamily, NightlyBackupsLeaveNoRecord) {
+  const auto run_night = [&](int night) {
+    pool.write_text("vm", "n");
+    const std::string name = fmt::format("vm@{}", night);
+    pool.take_snapshot(name);
+    EXPECT_EQ(pool.read_text(name) + pool.read_text("vm@a"), "nbvaaaaa");
+    pool.send_request("DELETE", "snapshots/" + name);
+  };
+  run_night(0);
+  const std::vector<size_t> sizes = measure_records(pool);
+  const uint64_t block_count = pool.count_stored_blocks();
+  for (int night = 1; night < 30; ++night) {
+    run_night(night);
+  }
+  EXPECT_EQ(measure_records(pool), sizes);
+  EXPECT_EQ(pool.count_stored_blocks(), block_count);
+}
+
+TEST_F(SnapshotFamily, ReaderOfASilentHostIsRevokedUntilTheSnapshotEnds) {
+  const std::vector<size_t> sizes = measure_records(pool);
+  pool.take_snapshot("vm@c");
+  std::optional<CharacterClient> reader(std::in_place, pool, pool.attach_export("vm@c", "host-1"));
+  EXPECT_EQ(reader->read_text(), "vbva");
+  for (ManagerNode* manager : pool.get_managers()) {
+    pool.get_network().block_both_ways({"host-1", manager->get_name()});
+  }
+  pool.send_request("POST", "snapshots/vm@c/detach", {{"host", "host-1"}, {"force", true}});
+  pool.run_for(2s);
+  EXPECT_EQ(reader->read_block(0), "");
+  reader.reset();
+  pool.get_network().heal_all();
+  pool.send_request("DELETE", "snapshots/vm@c");
+  pool.run_for(10s);
+  EXPECT_EQ(measure_records(pool).front(), sizes.front());
+}
+
+TEST(SnapshotSetting, IsOffByDefault) {
+  SimCluster cluster;
+  cluster.add_disk({.name = "vm"});
+  EXPECT_THAT(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"vm@a"}}}).body.dump(),
+              HasSubstr("flowdisk snapshot enable"));
+}
+
+/// Two deleted disks each hold a third of the pool, and a new disk fills the rest.
+class PurgerWithSnapshots : public testing::Test {
+ protected:
+  PurgerWithSnapshots() {
+    pool.run_for(2s);
+    third_bytes = pool.get_json("status").at("free_bytes").get<uint64_t>() / 6 / kCharacterBytes *
+                  kCharacterBytes;
+    for (const std::string name : {"first", "second"}) {
+      SimDisk& disk = pool.add_disk({.name = name, .size_bytes = kGiB});
+      EXPECT_TRUE(disk.write_range({0, third_bytes}));
+      disk.get_client().close();
+      pool.detach_export(name);
+    }
+    pool.take_snapshot("first@s");
+  }
+
+  /// Returns the deleted disks that remain.
+  std::vector<std::string> delete_disks_and_fill_pool() {
+    for (const std::string name : {"first", "second"}) {
+      pool.send_request("DELETE", "disks/" + name);
+      pool.run_for(2s);
+    }
+    SimDisk& disk = pool.add_disk({.name = "new", .size_bytes = kGiB, .limit = 100});
+    EXPECT_TRUE(
+        disk.write_range({0, third_bytes + third_bytes / 4 / kCharacterBytes * kCharacterBytes}));
+    pool.run_for(20s);
+    return pool.list_values("deleted-disks", "name");
+  }
+
+  SnapshotPool pool{{.device_bytes = 32 * kMiB}};
+  uint64_t third_bytes = 0;
+};
+
+TEST_F(PurgerWithSnapshots, KeepsTheOriginOfACloneAndPurgesTheNextDisk) {
+  pool.create_clone("clone", "first@s");
+  EXPECT_THAT(delete_disks_and_fill_pool(), ElementsAre("first"));
+}
+
+TEST_F(PurgerWithSnapshots, CountsTheDataFromBeforeARollback) {
+  pool.send_request("POST", "snapshots/first@s/rollback");
+  EXPECT_THAT(delete_disks_and_fill_pool(), ElementsAre("second"));
+}
+
+TEST(SnapshotLimits, DeepestCloneIsReadableAndHasNoClones) {
+  SnapshotPool pool;
+  pool.create_disk("0", "ab");
+  pool.take_snapshot("0@s");
+  for (int depth = 1; depth < kMaxAncestorCount; ++depth) {
+    pool.create_clone(std::to_string(depth), fmt::format("{}@s", depth - 1));
+    pool.take_snapshot(fmt::format("{}@s", depth));
+  }
+  const std::string deepest = fmt::format("{}@s", kMaxAncestorCount - 1);
+  EXPECT_EQ(pool.read_text(deepest), "ab..");
+  EXPECT_THAT(pool.get_refusal("POST", "disks", {{"name", "x"}, {"from", deepest}}),
+              HasSubstr("maximum of 63"));
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

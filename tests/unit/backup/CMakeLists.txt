@@ -1,0 +1,1 @@
+flowdisk_add_test(backup flowdisk_backup)

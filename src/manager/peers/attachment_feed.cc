@@ -172,12 +172,6 @@ pb::Attachment AttachmentFeed::describe_session(const pb::DiskRecord& disk,
   return attachment;
 }
 
-const std::string& AttachmentFeed::get_unrecorded_writes(DiskId disk) const {
-  static const std::string kEmpty;
-  const DiskState* state = find_value(states_, disk);
-  return state != nullptr ? state->unrecorded_writes : kEmpty;
-}
-
 void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::DiskRecord& disk,
                                     const std::string& host) const {
   const bool is_owner = host == disk.host();
@@ -220,7 +214,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
     return;
   }
   const DiskState* state = find_value(states_, disk.id());
-  released_writes_.send_batches(disk, /*repeats_sent=*/update.is_complete());
+  released_writes_.send_batches(disk, {Role::kHost, host}, /*repeats_sent=*/update.is_complete());
   attachment.set_is_previous_epoch_unused(state != nullptr &&
                                           state->unused_attach_epoch == disk.attach_epoch() - 1);
   if ((state != nullptr ? state->released_attach_epoch : 0) == get_previous_attach_epoch(disk)) {

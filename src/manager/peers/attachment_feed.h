@@ -31,8 +31,6 @@ class AttachmentFeed {
 
   /// Returns what `node` needs for a session under the disk's attach epoch.
   pb::Attachment describe_session(const pb::DiskRecord& disk, const std::string& node) const;
-  /// Returns `pb::Attachment::predecessor_writes` for the disk's next session.
-  const std::string& get_unrecorded_writes(DiskId disk) const;
   /// Returns the latest status from the disk's host or standby host, or null.
   const pb::AttachmentStatus* find_status(const pb::DiskRecord& disk,
                                           const std::string& host) const;

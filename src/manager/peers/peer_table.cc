@@ -82,8 +82,8 @@ void PeerTable::send_to_peer(Role role, std::string_view name, const pb::Control
   }
 }
 
-void PeerTable::send_bulk_to_host(std::string_view name, const pb::ControlMessage& message) {
-  if (Peer* peer = find_value(peers_.at(Role::kHost), name)) {
+void PeerTable::send_bulk_to_peer(const Identity& identity, const pb::ControlMessage& message) {
+  if (Peer* peer = find_value(peers_.at(identity.role), identity.name)) {
     send(*peer, message);
     peer->bulk_bytes = std::min(peer->bulk_bytes + message.ByteSizeLong(), kMaxBulkBytes);
   }

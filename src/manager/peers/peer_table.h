@@ -39,14 +39,14 @@ class PeerTable {
     send_to_peer(Role::kHost, name, message);
   }
   /// `message` does not count toward the queue's limit, up to `kMaxBulkBytes` in the queue.
-  void send_bulk_to_host(std::string_view name, const pb::ControlMessage& message);
+  void send_bulk_to_peer(const Identity& identity, const pb::ControlMessage& message);
 
  private:
   struct Peer {
     std::unique_ptr<Channel> channel;
     std::optional<pb::NodeReport> node_report;
     Time send_time;
-    /// An upper bound on the part of the send queue that is from `send_bulk_to_host`.
+    /// An upper bound on the part of the send queue that is from `send_bulk_to_peer`.
     size_t bulk_bytes = 0;
     bool is_overflowed = false;
     int silent_tick_count = 0;

@@ -126,7 +126,8 @@ void ReleasedWriteTable::erase_purged_disks() {
   }
 }
 
-void ReleasedWriteTable::send_batches(const pb::DiskRecord& disk, bool repeats_sent) {
+void ReleasedWriteTable::send_batches(const pb::DiskRecord& disk, const Identity& receiver,
+                                      bool repeats_sent) {
   for (auto entry = batches_.lower_bound({disk.id(), 0});
        entry != batches_.end() && entry->first.first == disk.id(); ++entry) {
     pb::ReleasedWrites& batch = entry->second.message;
@@ -134,7 +135,7 @@ void ReleasedWriteTable::send_batches(const pb::DiskRecord& disk, bool repeats_s
       batch.set_attach_epoch(disk.attach_epoch());
       pb::ControlMessage message;
       *message.mutable_released_writes() = batch;
-      peers_.send_bulk_to_host(disk.host(), message);
+      peers_.send_bulk_to_peer(receiver, message);
     }
   }
 }

@@ -18,8 +18,9 @@ class ReleasedWriteTable {
 
   /// Fails if `message` is malformed.
   Result<> add_batch(const std::string& host, const pb::ReleasedWrites& message);
-  /// Sends the disk's batches to its owner, once in each attach epoch unless `repeats_sent`.
-  void send_batches(const pb::DiskRecord& disk, bool repeats_sent);
+  /// Sends the disk's batches to its owner or sealer, once in each attach epoch unless
+  /// `repeats_sent`.
+  void send_batches(const pb::DiskRecord& disk, const Identity& receiver, bool repeats_sent);
   void handle_acknowledgement(const std::string& host,
                               const pb::ReleasedWritesAcknowledgement& acknowledgement);
 

@@ -206,12 +206,7 @@ void SnapshotCreator::send_to_sealers(Creation& creation, std::span<Entry*> entr
   for (size_t index = next_sealer_index_ + creation.request_count;
        !entries.empty() && creation.request_count < kMaxSealerRequestCount * servers.size();
        ++index) {
-    size_t count = 0;
-    for (size_t write_bytes = 0; count < std::min(entries.size(), kMaxSealerDiskCount) &&
-                                 write_bytes < kMaxFrameBodyBytes / 2;
-         ++count) {
-      write_bytes += state_.feed.get_unrecorded_writes(entries[count]->disk).size();
-    }
+    const size_t count = std::min(entries.size(), kMaxSealerDiskCount);
     send_request(creation, {Role::kServer, servers[index % servers.size()]}, entries.first(count));
     entries = entries.subspan(count);
   }
@@ -227,8 +222,7 @@ void SnapshotCreator::send_request(Creation& creation, Identity peer, std::span<
     entry->sealer_attach_epoch = peer.role == Role::kServer ? disk.attach_epoch() : 0;
     *request.add_disks() = state_.feed.describe_session(disk, peer.name);
     if (peer.role == Role::kServer) {
-      request.mutable_disks()->rbegin()->set_predecessor_writes(
-          state_.feed.get_unrecorded_writes(disk.id()));
+      state_.released_writes.send_batches(disk, peer, /*repeats_sent=*/true);
     }
   }
   if (creation.problem.empty()) {

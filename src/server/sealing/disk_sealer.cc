@@ -1,6 +1,7 @@
 #include "server/sealing/disk_sealer.h"
 
 #include "replication/attachment_session.h"
+#include "replication/replay_log.h"
 
 namespace flowdisk {
 namespace {
@@ -16,7 +17,7 @@ DiskSealer::DiskSealer(const ServerContext& context, Network& network, ManagerLi
         pool_.reset();
       }) {}
 
-void DiskSealer::start_request(const pb::FreezeRequest& request) {
+PoolClient& DiskSealer::acquire_pool() {
   idle_timer_.start_after(kIdleTimeout);
   if (!pool_) {
     const pb::ClusterMap& map = context_.maps.get_map();
@@ -26,6 +27,16 @@ void DiskSealer::start_request(const pb::FreezeRequest& request) {
                                 .forwards_through_servers = false});
     pool_->set_pool_id(map.pool_id());
   }
+  return *pool_;
+}
+
+void DiskSealer::import_batch(const pb::ReleasedWrites& batch) {
+  acquire_pool().get_replay_log()->import_writes(batch.disk(), batch.attach_epoch(),
+                                                 batch.records());
+}
+
+void DiskSealer::start_request(const pb::FreezeRequest& request) {
+  PoolClient& pool = acquire_pool();
   // The manager no longer waits for an earlier request about one of these disks.
   jobs_.remove_if([&](const Job& job) {
     return std::ranges::any_of(request.disks(), [&](const pb::Attachment& disk) {
@@ -34,12 +45,11 @@ void DiskSealer::start_request(const pb::FreezeRequest& request) {
   });
   const auto job = jobs_.emplace(jobs_.end());
   for (const pb::Attachment& disk : request.disks()) {
-    pool_->import_unrecorded_writes(disk.disk(), disk.attach_epoch(), disk.predecessor_writes());
     SessionOptions options = make_session_options(disk);
     options.counter = choose_first_counter(context_.loop);
     // The session answers no client, so an earlier owner's read leases do not concern it.
     options.is_predecessor_released = true;
-    job->sessions[disk.disk()] = pool_->open_session(std::move(options));
+    job->sessions[disk.disk()] = pool.open_session(std::move(options));
   }
   job->freeze.emplace(
       context_.loop, request,

@@ -15,6 +15,8 @@ class DiskSealer {
  public:
   DiskSealer(const ServerContext& context, Network& network, ManagerLink& manager);
 
+  /// Precedes the request for the batch's disk.
+  void import_batch(const pb::ReleasedWrites& batch);
   void start_request(const pb::FreezeRequest& request);
 
  private:
@@ -22,6 +24,9 @@ class DiskSealer {
     std::map<DiskId, std::unique_ptr<DiskSession>> sessions;
     std::optional<JointFreeze> freeze;
   };
+
+  /// Connects to the servers if necessary, and restarts the idle timeout.
+  PoolClient& acquire_pool();
 
   const ServerContext& context_;
   Network& network_;

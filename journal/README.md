@@ -78,6 +78,8 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [What the simulator found](simulator-findings.md)
 - [CPU time and link queues in the simulator](simulator-physics.md)
 - [Evicting a slow server](slow-server-eviction.md)
+- [The control plane of snapshots](snapshot-catalog.md)
+- [Porting the control plane of snapshots](snapshot-port.md)
 - [Speed after the new rate control](speed-after-rate-control.md)
 - [The store's index and its restart time](store-index-and-restart.md)
 - [Store layout: log, copy-on-write, or both](store-layout.md)

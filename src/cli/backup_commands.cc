@@ -73,12 +73,13 @@ void export_snapshot(const Arguments& arguments) {
     label.base_id = older.at("id");
     body["since"] = base.bitmap_name;
   }
-  const Document attachment = send_with_rates(arguments, "POST", path + "/attach", body);
+  // A request that fails may have attached the snapshot all the same.
   const absl::Cleanup detach = [&] {
     if (std::ranges::count(snapshot.at("hosts"), Document(host)) == 0) {
       send_or_warn(client, "POST", path + "/detach", {{"host", host}});
     }
   };
+  const Document attachment = send_with_rates(arguments, "POST", path + "/attach", body);
   // The attachment keeps both from being deleted, but they may have been replaced before it.
   check_snapshot_id(client, label.snapshot_name, label.snapshot_id);
   if (!label.base_id.empty()) {

@@ -19,17 +19,19 @@ BOOT_IMAGE_BYTES = 32 << 20
 KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 no_timer_check mitigations=off tsc=reliable"
 
 
-def build_console_initramfs(directory):
-    """Appends a second archive, whose files replace those of the first."""
+def build_console_initramfs(directory, **programs):
+    """Appends a second archive, whose files replace those of the first. `programs` are paths,
+    by their name in the guest."""
     initramfs = build_initramfs(directory)
     root = directory / "console-initramfs"
     (root / "bin").mkdir(parents=True)
     shutil.copy(Path(__file__).parent / "guest/console_init.sh", root / "init")
     run_program("strip", "-o", root / "bin/load", BUILD_DIRECTORY / "flowdisk-guest-load")
     # BusyBox's blkdiscard cannot write zeroes.
-    shutil.copy("/sbin/blkdiscard", root / "bin/linux-blkdiscard")
-    libraries = re.findall(r"/\S+", run_program("ldd", "/sbin/blkdiscard").stdout)
-    run_program("cp", "--parents", "--dereference", *libraries, root)
+    for name, path in {"linux-blkdiscard": "/sbin/blkdiscard", **programs}.items():
+        shutil.copy(path, root / "bin" / name)
+        libraries = re.findall(r"/\S+", run_program("ldd", path).stdout)
+        run_program("cp", "--parents", "--dereference", *libraries, root)
     run_program("sh", "-c", f"find . | cpio --create --format newc >>{initramfs}", cwd=root)
     return initramfs
 
@@ -52,10 +54,10 @@ def find_kernel():
     return next(KERNEL_DIRECTORY.glob("boot/vmlinuz-*"))
 
 
-def list_vhost_user_options(socket_path):
+def list_vhost_user_options(socket_path, name="disk0"):
     """The device has one queue for each CPU."""
-    chardev = f"socket,id=disk0,path={socket_path},reconnect=1"
-    return ["-chardev", chardev, "-device", "vhost-user-blk-pci,chardev=disk0"]
+    chardev = f"socket,id={name},path={socket_path},reconnect=1"
+    return ["-chardev", chardev, "-device", f"vhost-user-blk-pci,chardev={name}"]
 
 
 class ConsoleGuest(QemuMachine):

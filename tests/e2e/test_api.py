@@ -90,12 +90,21 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
         assert handle.get_size() == 2 << 20
     call("post", "/v1/disks", body={"name": "deleted", "size_bytes": 1 << 20})
     call("delete", "/v1/disks/{name}", "deleted")
+    call("post", "/v1/snapshots/enable")
+    call("post", "/v1/snapshots", body={"snapshots": ["a@old"]})
+    call("post", "/v1/snapshots", body={"snapshots": ["a@new", "b@new"]})
+    call("post", "/v1/disks", body={"name": "clone", "from": "a@old"})
+    call("post", "/v1/snapshots/{name}/attach", "a@new", {"host": "host-0", "since": "old"})
+    reader = {"snapshot": "a@new", "host": "host-1", "limit": 100}
+    call("post", "/v1/bulk/attach-snapshots", body={"attachments": [reader]})
 
     names = {"disks": "a", "flows": "a", "policies": "gold", "servers": "server-0"}
+    names["snapshots"] = "a@new"
     for path in sorted(path for method, path in OPERATIONS if method == "get"):
         if "{name}" in path:
             call("get", path, names[path.split("/")[2]])
-            call("get", path, "missing", expected_status=404)
+            missing_name = "a@missing" if "snapshots" in path else "missing"
+            call("get", path, missing_name, expected_status=404)
         elif "items" in (response := call("get", path)):
             assert response["items"], path
 
@@ -103,6 +112,9 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/orphans/{name}/delete", orphan_ids[1], {"force": False})
     call("delete", "/v1/disks/{name}", "b", expected_status=409)
     call("post", "/v1/disks/{name}/detach", "b")
+    call("post", "/v1/snapshots/{name}/rollback", "b@new")
+    call("delete", "/v1/snapshots/{name}", "b@new")
+    call("post", "/v1/snapshots/{name}/detach", "a@new", {"host": "host-0"})
     call("post", "/v1/disks/{name}/allow-migration", "c", {"host": "host-0"})
     call("post", "/v1/disks/{name}/check-restore", "c", {"host": "host-0"})
     call("delete", "/v1/disks/{name}", "b")

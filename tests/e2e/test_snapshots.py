@@ -4,12 +4,15 @@ import json
 import os
 import pty
 import random
+import re
 import signal
 import subprocess
 
 import nbd
 import pytest
-from local_cluster import connect_nbd, run_program, wait_until
+from database_backup import DatabaseBackup
+from local_cluster import REPOSITORY, connect_nbd, run_program, wait_until
+from test_vms import directory  # noqa: F401
 
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 
@@ -55,6 +58,7 @@ def test_attached_snapshot_is_a_read_only_flow_with_its_changes(cluster):
 
     assert cluster.run_json("snapshot", "space", "vm@old")["exclusive_bytes"] == MIB + 512
     assert cluster.run("snapshot", "space", "vm@new").stdout == "512\n"
+    assert cluster.run_json("disk", "show", "vm")["used_bytes"] == 8 * MIB + 512 + 100 * KIB
 
     snapshot_uri = attach_snapshot(cluster, "vm@new", since="old", limit=5000)
     changes = [(MIB + 512, 512), (4 * MIB, MIB), (700 * GIB, 100 * KIB)]
@@ -122,6 +126,9 @@ def test_exports_form_a_chain_that_qemu_and_import_read(cluster, tmp_path):
         cluster, "but its backing file", "disk", "import", "wrong", files[2], host="host-1"
     )
     assert len(list(tmp_path.rglob("*"))) == 4
+    files[0].unlink()
+    expect_error(cluster, "night:0.qcow2", "disk", "import", "wrong", files[2], host="host-1")
+    expect_error(cluster, "does not exist", "disk", "show", "wrong")
 
 
 def test_incremental_export_crosses_a_rollback(cluster, tmp_path):
@@ -205,9 +212,85 @@ def test_clones_and_rollbacks_survive_a_restart_of_the_pool(start_cluster):
         (["snapshot", "create", "vm"], "DISK@NAME"),
         (["snapshot", "create", "missing@a"], "does not exist"),
         (["snapshot", "delete", "vm@../a"], "'vm@../a'"),
+        (["snapshot", "export", "missing@a", "x", "--host=host-0"], "does not exist"),
         (["disk", "create", "x"], "--size"),
+        (["disk", "create", "x", "--from=missing@a"], "does not exist"),
         (["disk", "import", "x", "/nonexistent", "--host=host-0"], "/nonexistent"),
     ],
 )
 def test_bad_input_gets_one_line(cluster, arguments, text):
     expect_error(cluster, text, *arguments)
+
+
+def test_import_into_a_full_pool_leaves_no_disk(start_cluster, tmp_path):
+    cluster = start_cluster(servers=2, managers=1, etcd=1, server_size="64M", server_iops=0)
+    image = tmp_path / "image.raw"
+    image.write_bytes(random.randbytes(MIB) * 128)
+    arguments = ["disk", "import", "large", image, "--format=raw", "--host=host-0"]
+    expect_error(cluster, "No space left", *arguments)
+    assert cluster.run_json("disk", "list") + cluster.run_json("disk", "list-deleted") == []
+    wait_until(lambda: cluster.get_status()["used_bytes"] < 256 * KIB, "the servers free the data")
+
+
+def test_export_continues_across_a_crash_of_its_agent_and_leaves_no_file_there(
+    start_cluster, tmp_path
+):
+    cluster = start_cluster(servers=3, managers=1, etcd=1)
+    cluster.run("snapshot", "enable")
+    uri = cluster.create_attached_disk("vm")
+    write_random_data(uri, [(0, 8 * MIB)])
+    cluster.run("snapshot", "create", "vm@a")
+    file = tmp_path / "a.qcow2"
+    command = [cluster.program, "snapshot", "export", "vm@a", file, "--host=host-1"]
+    with subprocess.Popen([*command, "--bandwidth=1M"], env=cluster.environment) as process:
+        wait_until(
+            lambda: any(path.stat().st_size > MIB for path in tmp_path.iterdir()), "the copy starts"
+        )
+        assert list(cluster.directory.rglob("vm@a*"))
+        cluster.control("kill", "host-1")
+        cluster.control("start", "host-1")
+    assert process.returncode == 0
+    run_program("qemu-img", "compare", "-F", "raw", file, uri)
+    wait_until(lambda: not list(cluster.directory.rglob("vm@a*")), "the agent removes its files")
+
+
+def test_procedures_of_the_manual_run_as_written(start_cluster, tmp_path):
+    cluster = start_cluster(servers=3, managers=1, etcd=1)
+    uris = {name: cluster.create_attached_disk(name, size="64M") for name in ("db-data", "db-log")}
+    (tmp_path / "debian.raw").write_bytes(random.randbytes(MIB))
+    run_program("qemu-img", "convert", "-O", "qcow2", "debian.raw", "debian.qcow2", cwd=tmp_path)
+    path = f"{os.path.dirname(cluster.program)}:{os.environ['PATH']}"
+    manual = (REPOSITORY / "docs/snapshots.md").read_text()
+    for index, script in enumerate(re.findall(r"```sh\n(.*?)```", manual, re.DOTALL)):
+        if "@sun db-log@sun" in script or "@mon db-log@mon" in script:
+            for name, uri in uris.items():
+                write_random_data(uri, [(index * MIB, 2 * MIB)])
+                run_program("nbdcopy", uri, tmp_path / f"{name}.raw")
+        elif "rollback" in script:
+            write_random_data(uris["db-data"], [(0, MIB)])
+        environment = {**cluster.environment, "PATH": path}
+        run_program("bash", "-euc", script, cwd=tmp_path, env=environment)
+    for name, file in [
+        ("db-data-restored", "db-data.raw"),
+        ("db-log-restored", "db-log.raw"),
+        ("db-data", "db-data.raw"),
+        ("web-1", "debian.raw"),
+    ]:
+        uri = cluster.attach_disk(name)
+        run_program("qemu-img", "compare", "-f", "raw", "-F", "raw", tmp_path / file, uri)
+
+
+def test_database_restores_from_backups_across_a_server_crash(
+    start_cluster, directory  # noqa: F811
+):
+    cluster = start_cluster(managers=1, etcd=1)
+    cluster.run("snapshot", "enable")
+    backup = DatabaseBackup(cluster, directory)
+    with backup.start_guest("vm", ["db"], "host-0") as guest:
+        backup.start_transactions(guest)
+        backup.take_snapshot(guest, "full")
+        cluster.control("kill", "server-1")
+        backup.export_snapshot("full")
+        backup.take_snapshot(guest, "incremental")
+        backup.export_snapshot("incremental", base="full")
+    backup.verify_restores()

@@ -1,4 +1,6 @@
 // Snapshots, clones and rollbacks with the other operations of the catalog.
+#include <list>
+
 #include "manager/catalog/catalog_keys.h"
 #include "protocol/layer_table.h"
 #include "protocol/metadata_keys.h"
@@ -210,6 +212,34 @@ TEST_F(SnapshotFamily, ReaderOfASilentHostIsRevokedUntilTheSnapshotEnds) {
   pool.send_request("DELETE", "snapshots/vm@c");
   pool.run_for(10s);
   EXPECT_EQ(measure_records(pool).front(), sizes.front());
+}
+
+// The counterpart of QOS-24, in which the backup reads the guest's own export.
+TEST(SnapshotReader, SpendsNoneOfTheGuestsReservationInAStorm) {
+  SnapshotPool pool({.server_count = 2});
+  SimDisk& guest = pool.add_disk({.name = "vm", .reservation = 1500});
+  ASSERT_TRUE(guest.write_range({0, guest.get_size()}));
+  pool.take_snapshot("vm@a");
+  for (int index = 0; index < 4; ++index) {
+    SimDisk& disk = pool.add_disk({.host = 1});
+    ASSERT_TRUE(disk.write_range({0, kMiB}));
+    disk.start_workload({.write_share = 0, .sizes = {{64 * kKiB}}, .range = {0, kMiB}});
+  }
+  const std::string socket = pool.attach_export("vm@a");
+  std::list<CharacterClient> readers;
+  int read_count = 0;
+  std::function<void(CharacterClient&)> read_next = [&](CharacterClient& reader) {
+    reader.start_read(++read_count % 256, [&] { read_next(reader); });
+  };
+  for (int index = 0; index < 8; ++index) {
+    read_next(readers.emplace_back(pool, socket));
+  }
+  guest.start_workload({.queue_depth = 64, .write_share = 0});
+  pool.run_for(3s);
+  read_count = 0;
+  EXPECT_GT(measure_rate(pool, guest, 5s), 0.95 * 1500);
+  // The reader gets at least half of an equal share of the remaining 2,500 units per second.
+  EXPECT_GT(read_count * kCharacterBytes / kUnitBytes, 5 * 2500 / 5 / 2);
 }
 
 TEST(SnapshotSetting, IsOffByDefault) {

@@ -17,6 +17,12 @@ CharacterClient::CharacterClient(SimCluster& cluster, const std::string& socket_
   EXPECT_TRUE(cluster.get_simulation().run_until([&] { return connection_.is_negotiated(); }, 10s));
 }
 
+void CharacterClient::start_read(size_t index, Task on_done) {
+  on_reply_ = std::move(on_done);
+  connection_.send_request(nbd::Command::kRead, 0, {index * kCharacterBytes, kCharacterBytes}, {},
+                           0);
+}
+
 void CharacterClient::start_write(size_t index, char character, Task on_done) {
   Buffer data = Buffer::allocate(kCharacterBytes);
   std::fill_n(data.data(), data.size(), static_cast<std::byte>(character));
@@ -45,8 +51,7 @@ std::string CharacterClient::read_text() {
 
 std::string CharacterClient::read_block(size_t index) {
   data_.clear();
-  connection_.send_request(nbd::Command::kRead, 0, {index * kCharacterBytes, kCharacterBytes}, {},
-                           0);
+  start_read(index, nullptr);
   wait_for_reply();
   return data_;
 }

@@ -19,7 +19,8 @@ class CharacterClient final : private NbdConnection::Observer {
   std::string read_text();
   /// Returns an empty string after an error or a timeout.
   std::string read_block(size_t index);
-  /// Returns at once, and runs `on_done` after the reply.
+  /// These two return at once, and run `on_done` after the reply.
+  void start_read(size_t index, Task on_done);
   void start_write(size_t index, char character, Task on_done);
 
  private:

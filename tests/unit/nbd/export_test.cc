@@ -85,7 +85,7 @@ class ExportTest : public testing::Test {
       EXPECT_EQ(Option{decoder.read<uint32_t>()}, option);
       const OptionReply type{decoder.read<uint32_t>()};
       client.receive_bytes(decoder.read<uint32_t>());
-      if (type != OptionReply::kInfo) {
+      if (type != OptionReply::kInfo && type != OptionReply::kMetaContext) {
         return type;
       }
     }
@@ -118,6 +118,42 @@ TEST_F(ExportTest, ContinuesTheHandshakeAfterRefusedOptions) {
   EXPECT_EQ(execute_option(client, Option::kGo, encode_name("disk")), OptionReply::kAck);
   client.send_request(Command::kFlush, 1, {});
   EXPECT_EQ(client.receive_reply(), (SimpleReply{1, 0}));
+}
+
+TEST_F(ExportTest, ReadOnlyExportRefusesChanges) {
+  Export snapshot(process, registry, {"disk@a", kExportBytes, true}, memory);
+  ASSERT_TRUE(snapshot.listen(*interface, "/snapshot.sock"));
+  RawClient client(simulation, interface->connect_unix("/snapshot.sock"));
+  client.negotiate_export();
+  for (const Command command : {Command::kWrite, Command::kTrim, Command::kWriteZeroes}) {
+    client.send_request(command, 1, {0, 512});
+    EXPECT_EQ(client.receive_reply(), (SimpleReply{1, EPERM}));
+  }
+  EXPECT_TRUE(backend.requests.empty());
+}
+
+TEST_F(ExportTest, AnswersABlockStatusWithOneChunkForEachContext) {
+  Export snapshot(process, registry, {"disk@b", kExportBytes, true, "a"}, memory);
+  ASSERT_TRUE(snapshot.listen(*interface, "/snapshot.sock"));
+  RawClient client(simulation, interface->connect_unix("/snapshot.sock"));
+  client.exchange_greeting();
+  execute_option(client, Option::kStructuredReply, Encoder());
+  const std::string_view bitmap = "qemu:dirty-bitmap:a";
+  execute_option(client, Option::kSetMetaContext,
+                 Encoder(0U, 2U, static_cast<uint32_t>(bitmap.size()), bitmap,
+                         static_cast<uint32_t>(kAllocationContext.size()), kAllocationContext));
+  execute_option(client, Option::kGo, Encoder(0U, uint16_t{0}));
+  client.send_request(Command::kBlockStatus, 7, {0, 1024});
+  simulation.run_for(1ms);
+  ASSERT_EQ(backend.requests.size(), 2);
+  for (const Request& request : backend.requests) {
+    request.client->send_block_status(request, std::vector{ByteRange{512, 512}});
+  }
+  const Encoder expected(kStructuredReplyMagic, uint16_t{0}, ChunkType::kBlockStatus, uint64_t{7},
+                         20U, kAllocationContextId, 512U, 3U, 512U, 0U,  //
+                         kStructuredReplyMagic, kChunkDone, ChunkType::kBlockStatus, uint64_t{7},
+                         20U, kDirtyBitmapContextId, 512U, 0U, 512U, 1U);
+  EXPECT_THAT(client.receive_bytes(80), testing::ElementsAreArray(expected.get_bytes()));
 }
 
 TEST_F(ExportTest, RefusesInvalidRequestsAndKeepsTheConnection) {

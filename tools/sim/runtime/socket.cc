@@ -65,7 +65,8 @@ std::unique_ptr<Connection> Socket::connect(SimNetworkInterface& interface, Rout
   std::swap(route.local_machine, route.remote_machine);
   auto server = std::make_shared<Socket>(network, route);
   server->peer_ = client;
-  server->peer_identity_ = interface.identity_;
+  server->peer_identity_ =
+      route.is_unix ? Identity{.name = interface.identity_.name} : interface.identity_;
   client->peer_ = server;
   client->peer_identity_ = std::move(expected_peer);
   client->interface_ = &interface;

@@ -30,8 +30,11 @@ struct alignas(64) FreeList {
 };
 
 struct Pool {
-  /// Indexed by the page count less one.
-  std::array<FreeList, kMaxPageCount> lists;
+  FreeList& get_list(size_t page_count, bool is_aligned) {
+    return lists[2 * (page_count - 1) + (is_aligned ? 1 : 0)];
+  }
+
+  std::array<FreeList, 2 * kMaxPageCount> lists;
   std::atomic<size_t> free_bytes = 0;
   std::atomic<size_t> overflow_count = 0;
 };
@@ -43,7 +46,11 @@ Pool& get_pool() {
 }
 
 void free_pages(PooledPages* pages) {
-  operator delete(pages->data, std::align_val_t{kPageBytes});
+  if (pages->is_aligned) {
+    operator delete(pages->data, std::align_val_t{kPageBytes});
+  } else {
+    operator delete(pages->data);
+  }
   delete pages;
 }
 
@@ -59,7 +66,7 @@ void release_pages(BufferAllocation* allocation) {
   pages->reference_count.store(1, std::memory_order_relaxed);
   pages->checksums.bytes = {};
   pool.free_bytes += pages->page_count * kPageBytes;
-  FreeList& list = pool.lists[pages->page_count - 1];
+  FreeList& list = pool.get_list(pages->page_count, pages->is_aligned);
   const std::lock_guard lock(list.mutex);
   list.entries.push_back(pages);
 }
@@ -67,12 +74,13 @@ void release_pages(BufferAllocation* allocation) {
 }  // namespace
 
 PooledPages* try_allocate_pages(size_t size, size_t alignment) {
-  const size_t page_count = (size + kPageBytes - 1) / kPageBytes;
-  if (size < kPageBytes || page_count > kMaxPageCount || alignment > kPageBytes) {
+  const size_t page_count = size / kPageBytes;
+  const bool is_aligned = alignment > 1;
+  if (size == 0 || size % kPageBytes != 0 || page_count > kMaxPageCount || alignment > kPageBytes) {
     return nullptr;
   }
   Pool& pool = get_pool();
-  FreeList& list = pool.lists[page_count - 1];
+  FreeList& list = pool.get_list(page_count, is_aligned);
   if (const std::lock_guard lock(list.mutex); !list.entries.empty()) {
     PooledPages* const pages = list.entries.back();
     list.entries.pop_back();
@@ -80,8 +88,12 @@ PooledPages* try_allocate_pages(size_t size, size_t alignment) {
     pool.free_bytes -= page_count * kPageBytes;
     return pages;
   }
-  void* const data = operator new(page_count * kPageBytes, std::align_val_t{kPageBytes});
-  return new PooledPages{{.release = release_pages}, static_cast<std::byte*>(data), page_count};
+  void* const data =
+      is_aligned ? operator new(size, std::align_val_t{kPageBytes}) : operator new(size);
+  return new PooledPages{{.release = release_pages},
+                         static_cast<std::byte*>(data),
+                         static_cast<uint32_t>(page_count),
+                         is_aligned};
 }
 
 void trim_page_pool() {

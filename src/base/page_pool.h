@@ -8,12 +8,14 @@
 namespace flowdisk {
 
 struct PooledPages : BufferAllocation {
-  /// Aligned to 4 KiB.
   std::byte* data = nullptr;
-  size_t page_count = 0;
+  uint32_t page_count = 0;
+  /// To 4 KiB. glibc leaves a gap of up to that size before each such allocation.
+  bool is_aligned = false;
 };
 
-/// Returns null if the pool does not serve `size` or `alignment`.
+/// Returns null if the pool does not serve `size` or `alignment`. It serves only multiples of 4
+/// KiB, so a long-lived buffer takes no more memory than without it.
 PooledPages* try_allocate_pages(size_t size, size_t alignment);
 
 /// Frees the memory that no buffer has used since the previous call.

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
+#include <malloc.h>
 
+#include <algorithm>
 #include <random>
 #include <thread>
 
@@ -65,6 +67,16 @@ TEST(Buffer, ASliceKeepsItsBytesFromReuse) {
   const uint32_t checksum = compute_crc32c(slice.span());
   generate_data(kUnitBytes, random);
   EXPECT_EQ(compute_crc32c(slice.span()), checksum);
+}
+
+TEST(Buffer, NeedsLittleMoreHeapThanItsSizeWithoutAlignment) {
+  for (const size_t size : {4096, 4608, 8192}) {
+    std::vector<Buffer> buffers(8192);
+    malloc_trim(0);
+    const size_t heap_bytes = mallinfo2().arena;
+    std::ranges::generate(buffers, [&] { return Buffer::allocate(size); });
+    EXPECT_LE(mallinfo2().arena, heap_bytes + buffers.size() * (size + 256)) << size;
+  }
 }
 
 TEST(PagePool, IsBoundedAndReleasesUnusedMemory) {

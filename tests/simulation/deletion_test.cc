@@ -166,7 +166,7 @@ TEST_F(LongRetention, TombstonesOfABackfillingServerPurgeNothing) {
   add_deleted_disk({.name = "old"}, 4 * kMiB);
   SimDisk& disk = cluster.add_disk({.name = "empty", .size_bytes = kGiB});
   for (ServerNode* server : cluster.get_servers()) {
-    server->config.get_store_limits = [] { return StoreLimits{.memory_bytes = 64 * kKiB}; };
+    server->config.get_store_limits = [] { return StoreLimits{.memory_bytes = 112 * kKiB}; };
     server->crash();
   }
   block_backfills();

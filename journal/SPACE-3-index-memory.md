@@ -24,4 +24,4 @@ The reproduction failed again after the index had been replaced, so the suspect 
 A cgroup counts only the touched pages, and was not affected. `test_server_memory.py` checks the stacks.
 
 The estimate was too low for another reason. It omitted the totals of each disk in each group, which format 1 has kept since it shares the code of format 2.
-With 128,000 of those and 4.2 million extents, it was 148 MiB of a heap of 202 MiB. It now includes them, which gives 182 MiB.
+With 128,000 of those and 4.2 million extents, it was 148 MiB of a heap of about 200 MiB. It now includes them, which gives 182 MiB.

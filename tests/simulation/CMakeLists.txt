@@ -5,6 +5,13 @@ gtest_discover_tests(
   simulation_test
   TEST_PREFIX simulation.format2.
   TEST_LIST second_format_tests
-  TEST_FILTER "DelayedMediaError.*:*DelayedErrorOfALastCopy.*:WriteReplay.*:LostMarker.*"
+  TEST_FILTER "*MediaError.*:*DelayedErrorOfALastCopy.*:*Replay.*:LostMarker.*:*Torn*Commit.*"
   PROPERTIES ENVIRONMENT FLOWDISK_TEST_SECOND_FORMAT=1
+  DISCOVERY_MODE PRE_TEST)
+gtest_discover_tests(
+  simulation_test
+  TEST_PREFIX simulation.format2cached.
+  TEST_LIST cached_second_format_tests
+  TEST_FILTER "*SlowSpace.ReservationsHoldWhileAPool80PercentFull*:RangeRequests.*Trim*"
+  PROPERTIES ENVIRONMENT FLOWDISK_TEST_SECOND_FORMAT=cached
   DISCOVERY_MODE PRE_TEST)

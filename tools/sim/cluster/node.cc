@@ -15,12 +15,14 @@ std::function<Duration()> bind_busy_time(const SimProcess& process) {
   };
 }
 
-/// tests/simulation/CMakeLists.txt runs some tests again with this variable.
+/// tests/simulation/CMakeLists.txt runs some tests again with this variable. The value "cached"
+/// keeps the index's options, for tests whose rates leave no room for cache misses.
 void apply_test_format(ServerConfig& config) {
-  if (std::getenv("FLOWDISK_TEST_SECOND_FORMAT") == nullptr) {
+  const char* const mode = std::getenv("FLOWDISK_TEST_SECOND_FORMAT");
+  config.migrates_store |= mode != nullptr;
+  if (mode == nullptr || std::string_view(mode) == "cached") {
     return;
   }
-  config.migrates_store = true;
   config.index_options = {.cache_bytes = 16 * kKiB, .max_checkpoint_interval_bytes = 256 * kKiB};
   config.wrap_store = [](EventLoop& loop, std::unique_ptr<BlockStore> store) {
     return create_slow_index_store(loop, std::move(store), {.load_delay = {20us, 200us}});

@@ -9,7 +9,7 @@ only with 32 disks and up to 10 million extents.
 
 `store_format = 2` in the cluster file makes each server migrate its empty store after the join. A field in the cluster map was the first plan. It would
 add nothing: no node depends on another's format, and the gate on pool version 4 is already in the server. `config generate` refuses a later change, because
-the migration of a full store still passes over its whole index in one step.
+the migration of a full store is untested with real processes.
 
 ## Cache misses in admission
 
@@ -45,6 +45,7 @@ Nothing grew with the extents. But with the target's disks, the first step of ea
 | --- | --- |
 | The entries in memory come from the memtable, and not from a search of it for each partition. The partitions are encoded 4,096 per step, and a mutation first encodes the one that it changes. | 53 to 77 ms |
 | The freeze looks up the partition only of an entry that stays in memory. | 66 to 69 ms in a busier run, so it was dropped |
+| The freeze visits only the partitions that have an entry in doubt or lost, which the memtable counts. | With 2,000 disks: 14 ms instead of 38 |
 
 The manifest still has 20 MB for these disks, which adds 5% to the written bytes. A longer checkpoint interval would lengthen the replay, so the remedy is a manifest of differences.
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
+#include <limits>
 #include <map>
 #include <numeric>
 #include <optional>
@@ -14,6 +16,8 @@ namespace flowdisk {
 namespace {
 
 constexpr double kDataLimitFactor = 0.95;
+/// Where whole groups take more than `kDataLimitFactor` leaves, the writes in flight need this.
+constexpr double kWholeGroupFactor = 0.98;
 constexpr int kBisectionStepCount = 40;
 
 /// Servers that fail together.
@@ -98,6 +102,8 @@ struct Losses {
   /// Both copies of the data that fit after the worst loss that leaves two servers.
   std::optional<double> remaining_bytes;
   bool lacks_servers = false;
+  /// After the loss that leaves the fewest servers, but two at least.
+  size_t remaining_server_count = std::numeric_limits<size_t>::max();
 };
 
 Losses evaluate_losses(const std::vector<Partition>& partitions, const Capacities& capacities) {
@@ -109,6 +115,8 @@ Losses evaluate_losses(const std::vector<Partition>& partitions, const Capacitie
         losses.lacks_servers = true;
         continue;
       }
+      losses.remaining_server_count =
+          std::min(losses.remaining_server_count, size.server_count - lost.size());
       const double lost_bytes = sum_capacities(lost, capacities);
       double bytes = size.total_bytes - lost_bytes;
       if (partition.size() > 2) {
@@ -152,6 +160,12 @@ Capacities find_usable_capacities(const std::vector<Partition>& partitions,
   return clip_sets(sets, capacities, high_bytes);
 }
 
+/// Returns the mean over the highest number of copies of groups on `server_count` servers.
+double compute_group_evenness(const pb::ClusterMap& map, size_t server_count) {
+  const double mean_count = 2.0 * map.groups_size() / static_cast<double>(server_count);
+  return mean_count / std::ceil(mean_count);
+}
+
 }  // namespace
 
 RebuildSpace compute_rebuild_space(const pb::ClusterMap& map, std::vector<double> capacity_bytes) {
@@ -163,9 +177,15 @@ RebuildSpace compute_rebuild_space(const pb::ClusterMap& map, std::vector<double
   Capacities usable_bytes = capacity_bytes;
   if (const std::optional<double> bytes = losses.remaining_bytes) {
     usable_bytes = find_usable_capacities(partitions, capacity_bytes, *bytes);
-    space.max_used_share = *bytes / measure_partition(partitions[0], capacity_bytes).total_bytes;
+    const PartitionSize size = measure_partition(partitions[0], capacity_bytes);
+    // A substitute takes whole groups. The limit applies to the server that has the most of them.
+    const double evenness = compute_group_evenness(map, losses.remaining_server_count);
+    const double limit_factor =
+        std::min(kDataLimitFactor,
+                 kWholeGroupFactor * evenness / compute_group_evenness(map, size.server_count));
+    space.max_used_share = evenness * *bytes / size.total_bytes;
     space.data_limit_share =
-        kDataLimitFactor * *bytes / measure_partition(partitions[0], usable_bytes).total_bytes;
+        limit_factor * *bytes / measure_partition(partitions[0], usable_bytes).total_bytes;
   }
   std::ranges::transform(usable_bytes, capacity_bytes, std::back_inserter(space.usable_shares),
                          std::divides());

@@ -10,7 +10,7 @@ namespace flowdisk {
 
 struct RebuildSpace {
   /// The highest used share of the capacity at which both copies of all data fit without any one
-  /// machine or failure domain.
+  /// machine or failure domain, in whole groups.
   double max_used_share = 1;
   /// Indexed by server: the share of its capacity that counts. More would not let the pool rebuild
   /// more data, so counting it would only lower the limits of the other servers.

@@ -55,8 +55,7 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
   SpaceStatus status;
   const pb::ClusterMap& map = state.pool.get_map();
   // The map as if the servers that are down were gone for good.
-  pb::ClusterMap survivors;
-  *survivors.mutable_servers() = map.servers();
+  pb::ClusterMap survivors = map;
   std::vector<double> capacity_bytes(map.servers_size());
   const std::vector<double> factors = list_capacity_factors(state.pool);
   double active_capacity_bytes = 0;

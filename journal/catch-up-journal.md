@@ -58,6 +58,7 @@ The sections above describe that commit. These parts differ now.
 
 - That commit moved the comparison into a new class, with the rules of its time. Here `GroupSync` only got a key range, and `CatchUp` chooses the ranges, so the rollback repair,
   `needs_tombstones` and accepted losses are unchanged. They need no journal rule: a source that was rolled back, or that continued after a loss, has restarted or been incomplete, and so has no journal.
+- A group without extents has no cursor. At first it kept one, 168 bytes, after a purge and even after its server had left it (SPACE-38).
 - A copy from before an accepted loss is dropped with its cursor.
 - Every server asked each partner for cursors once a second. With 192 servers that is about 5,800 requests a second in an idle pool (computed). A group now gets four requests after a change or a new map, and then none.
 - A journal starts only while the partner is complete, because nobody else can get a cursor into it.

@@ -1,7 +1,7 @@
 // A catch-up costs what the server has missed.
 #include <gmock/gmock.h>
 
-#include "server/sync/journal_cursor.h"
+#include "server/sync/change_journal.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
@@ -113,6 +113,33 @@ TEST(CatchUpJournal, AnOldImageHasItsOwnCursor) {
   }
 }
 
+TEST(CatchUpJournal, AFullJournalRefusesTheCursor) {
+  SimCluster cluster({.server_count = 3, .layout = {.group_count = 1}});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(disk.write_range({0, kMiB}));
+  cluster.run_for(5s);
+  cluster.get_server(1).terminate();
+  cluster.run_for(1s);
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  // Erasures of holes are the cheapest changes.
+  auto& store = *const_cast<BlockStore*>(cluster.get_server(0).get_role().get_store());
+  for (uint64_t index = 0; index < ChangeJournal::kMaxGroupRangeCount; ++index) {
+    if (index % 1024 == 0) {
+      cluster.run_for(10ms);
+    }
+    store.erase(0, disk.get_id(), {kMiB + 2 * index * kSectorBytes, kSectorBytes});
+  }
+  bool is_refused = false;
+  SingleGroupCluster::delay_messages(cluster.get_server(1), [&](const Message& message) {
+    is_refused |= message.peer.sync_reply().status() == pb::SyncReply::UNKNOWN_CURSOR;
+    return false;
+  });
+  cluster.get_server(1).start();
+  expect_intact_copies(cluster);
+  EXPECT_TRUE(is_refused);
+  cluster.get_server(1).frame_filter = nullptr;
+}
+
 TEST(CatchUpJournal, AServerDropsTheCursorWithItsGroup) {
   SimCluster cluster({.server_count = 3, .layout = {.group_count = 1}});
   SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
@@ -122,6 +149,19 @@ TEST(CatchUpJournal, AServerDropsTheCursorWithItsGroup) {
   ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-1/drain").status, 200);
   ASSERT_TRUE(cluster.wait_until(
       [&] { return !cluster.get_server(1).get_role().get_store()->has_extents(0); }));
+  EXPECT_EQ(read_stored_cursor(cluster, 1), JournalCursor{});
+}
+
+TEST(CatchUpJournal, AnEmptyGroupHasNoCursor) {
+  SimCluster cluster({.server_count = 3, .layout = {.group_count = 1}});
+  cluster.run_for(5s);
+  EXPECT_EQ(read_stored_cursor(cluster, 1), JournalCursor{});
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  ASSERT_TRUE(disk.write_range({0, kMiB}));
+  cluster.run_for(5s);
+  ASSERT_NE(read_stored_cursor(cluster, 1), JournalCursor{});
+  const_cast<BlockStore*>(cluster.get_server(1).get_role().get_store())->drop_disk(disk.get_id());
+  cluster.run_for(2s);
   EXPECT_EQ(read_stored_cursor(cluster, 1), JournalCursor{});
 }
 

@@ -39,6 +39,9 @@ void GroupCollector::drop_unneeded_groups() {
     if (context_.maps.is_up() && has_live_full_copy(map, map.groups(static_cast<int>(group)))) {
       DisputeLedger(context_.store, group).drop_disputes();
     }
+    if (context_.maps.is_up() && !context_.store.has_extents(group)) {
+      drop_cursor(context_.store, group);
+    }
     if (!is_unneeded(group)) {
       needed_times_[group] = now;
     } else if (now - needed_times_[group] >= kRetentionTime ||

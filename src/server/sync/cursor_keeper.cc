@@ -89,7 +89,9 @@ void CursorKeeper::handle_reply(ServerId partner, const pb::SyncReply& reply) {
 
 void CursorKeeper::write_cursors() {
   for (const auto& [group, received] : std::exchange(received_cursors_, {})) {
-    if (find_partner(group) && context_.store.can_accept(ExtentKind::kZero) &&
+    // The comparison of an empty group costs only the missed writes, so it needs no cursor.
+    if (find_partner(group) && context_.store.has_extents(group) &&
+        context_.store.can_accept(ExtentKind::kZero) &&
         context_.maps.get_map().groups(static_cast<int>(group)).epoch() == received.group_epoch) {
       write_cursor(context_.store, group, received.cursor);
     }

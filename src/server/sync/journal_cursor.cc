@@ -40,10 +40,14 @@ void write_cursor(BlockStore& store, GroupId group, JournalCursor cursor) {
       {.range = kCursorRange, .version = {session, cursor.segment}, .kind = ExtentKind::kZero}, {});
 }
 
-void drop_group_and_cursor(BlockStore& store, GroupId group) {
+void drop_cursor(BlockStore& store, GroupId group) {
   if (store.has_extents(get_cursor_group(group))) {
     store.drop_group(get_cursor_group(group));
   }
+}
+
+void drop_group_and_cursor(BlockStore& store, GroupId group) {
+  drop_cursor(store, group);
   store.drop_group(group);
 }
 

@@ -21,6 +21,8 @@ JournalCursor decode_cursor(const pb::JournalCursor& message);
 JournalCursor read_cursor(const BlockStore& store, GroupId group);
 /// Requires `can_accept(ExtentKind::kZero)`.
 void write_cursor(BlockStore& store, GroupId group, JournalCursor cursor);
+/// Does nothing without a cursor.
+void drop_cursor(BlockStore& store, GroupId group);
 /// Drops the cursor first, because it describes the group's data.
 void drop_group_and_cursor(BlockStore& store, GroupId group);
 

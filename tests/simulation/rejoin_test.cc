@@ -149,5 +149,17 @@ TEST_P(TwoOfFourServersDropRequests, GroupsWithOneHealthyMemberServeWithinTenSec
 
 INSTANTIATE_TEST_SUITE_P(, TwoOfFourServersDropRequests, testing::Range<uint64_t>(0, 6));
 
+// Until then, the other links of a larger fault may not have broken yet.
+TEST(UnsharedSuspicion, CausesAnEvictionOnlyAfterTwoSeconds) {
+  SimCluster cluster;
+  cluster.add_disk().start_workload({.rate = 50});
+  cluster.run_for(10s);
+  cluster.get_network().block_both_ways({"server-1", "server-2"});
+  const auto has_eviction = [&] { return has_down_server(cluster.get_map()); };
+  // The latest reply is up to 250 ms old, and the link breaks 1.1 s after it.
+  EXPECT_FALSE(cluster.wait_until(has_eviction, 850ms + 2s));
+  EXPECT_TRUE(cluster.wait_until(has_eviction, 1500ms));
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

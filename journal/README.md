@@ -78,6 +78,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [What the simulator found](simulator-findings.md)
 - [CPU time and link queues in the simulator](simulator-physics.md)
 - [Evicting a slow server](slow-server-eviction.md)
+- [Several slow servers at once](slow-server-leaves.md)
 - [The control plane of snapshots](snapshot-catalog.md)
 - [Porting the control plane of snapshots](snapshot-port.md)
 - [Speed after the new rate control](speed-after-rate-control.md)

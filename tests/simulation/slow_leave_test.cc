@@ -57,6 +57,7 @@ TEST_F(LeaveForSlowness, TwoServersLeaveAndOneStaysInTheirCommonGroups) {
     EXPECT_EQ(group.members_size(), 2);
   }
   EXPECT_EQ(copied_bytes, 0);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-2").body.at("capacity_device_iops"), 0);
 
   for (const ServerId server : {2, 1}) {
     set_device_speed(server, 1);

@@ -5,6 +5,7 @@
 #include <limits>
 
 #include "manager/catalog/catalog_keys.h"
+#include "placement/leave.h"
 #include "qos/server_limit.h"
 
 namespace flowdisk {
@@ -102,7 +103,8 @@ std::vector<ServerCapacity> CapacityPlanner::list_capacities() const {
 
   std::vector<ServerCapacity> capacities(server_count);
   for (ServerId id = 0; id < server_count; ++id) {
-    if (pool_.get_capacity(id) == 0) {
+    // A slow server on leave keeps only the few groups that cannot spare it.
+    if (pool_.get_capacity(id) == 0 || is_on_leave(pool_.get_map().servers(static_cast<int>(id)))) {
       continue;
     }
     const Server& server = get_server(id);

@@ -8,6 +8,7 @@
 namespace flowdisk::sim {
 namespace {
 
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 /// Six servers of 2,000 units/s. The disk writes only to its first 3 MiB, which reach every group.
@@ -33,6 +34,11 @@ class LeaveForSlowness : public testing::Test {
     set_device_speed(server, 0.1);
     return cluster.wait_until([&] { return is_on_leave(get_entry(server)); }, 10s);
   }
+  std::string get_problem(ServerId server) {
+    return cluster.call_api("GET", fmt::format("/v1/servers/server-{}", server))
+        .body.at("problem")
+        .dump();
+  }
   void expect_promises() {
     EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
     expect_intact_copies(cluster);
@@ -49,7 +55,7 @@ TEST_F(LeaveForSlowness, TwoServersLeaveAndOneStaysInTheirCommonGroups) {
   EXPECT_FALSE(slow_down_until_on_leave(3));
   set_device_speed(3, 1);
   EXPECT_FALSE(get_entry(1).is_up());
-  EXPECT_TRUE(is_departing(get_entry(2)));
+  EXPECT_THAT(get_problem(2), HasSubstr("is leaving its groups (its device is too slow"));
   for (const pb::Group& group : cluster.get_map().groups()) {
     EXPECT_EQ(find_member(group, 2) != nullptr,
               is_home_server(group, 1) && is_home_server(group, 2));
@@ -114,6 +120,30 @@ TEST_F(LeaveForSlowness, StartsDuringTheRebuildOfAnotherServer) {
     EXPECT_TRUE(find_member(group, 1) == nullptr || is_home_server(group, 0));
     EXPECT_FALSE(group.has_absent_server() && is_home_server(group, 0));
   }
+}
+
+TEST_F(LeaveForSlowness, IsReportedAndEndsWhileTwoFailedServersLeaveGroupsUnavailable) {
+  ASSERT_TRUE(cluster.stop_workloads());
+  const auto home_servers = cluster.get_map().groups(3).home_servers();
+  ASSERT_THAT(home_servers, testing::Not(testing::Contains(1)));
+  for (const ServerId server : home_servers) {
+    cluster.get_server(server).crash();
+  }
+  cluster.run_for(3s);
+  set_device_speed(1, 0.1);
+  cluster.run_for(60s);
+  ASSERT_GT(summarize_groups(cluster.get_map()).unavailable_count, 0);
+  EXPECT_TRUE(is_on_leave(get_entry(1)));
+  EXPECT_THAT(get_problem(1), HasSubstr("its device is too slow"));
+  EXPECT_EQ(count_memberships(cluster.get_map(), 1), 0);
+  set_device_speed(1, 1);
+  cluster.run_for(45s);
+  EXPECT_EQ(get_problem(1), "null");
+  EXPECT_GT(count_memberships(cluster.get_map(), 1), 0);
+  for (const ServerId server : home_servers) {
+    cluster.get_server(server).start();
+  }
+  expect_promises();
 }
 
 struct SlowMachines {

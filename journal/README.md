@@ -51,6 +51,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [A node that misses a finalization](missed-finalization.md)
 - [Only 0.2.1 runs beside this release](mixed-releases.md)
 - [NBD reconnects](nbd-reconnect.md)
+- [Order the replies of overlapping writes, not their execution](ordered-replies.md)
 - [Placement follows capacity](placement-by-capacity.md)
 - [A capacity that an operator can plan on](planned-capacity.md)
 - [A server steps aside without a rebuild](planned-restarts.md)

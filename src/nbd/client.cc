@@ -64,6 +64,22 @@ Operation get_operation(Command command) {
   }
 }
 
+/// Gives each write the payload of the last one of its run.
+void share_run_payloads(std::span<LoggedRequest> requests) {
+  std::vector<frontend::Access> accesses;
+  for (const auto& [slot, header, payload, received_bytes] : requests) {
+    const bool is_missing =
+        header.command == Command::kFlush ||
+        (header.command == Command::kWrite && (payload.empty() || received_bytes < payload.size()));
+    accesses.push_back(is_missing ? frontend::Access{}
+                                  : frontend::Access{get_operation(header.command), header.range});
+  }
+  const std::vector<size_t> run_ends = frontend::find_run_ends(accesses);
+  for (size_t index = 0; index < requests.size(); ++index) {
+    requests[index].payload = requests[run_ends[index]].payload;
+  }
+}
+
 }  // namespace
 
 Client::Client(std::unique_ptr<Connection> connection, std::unique_ptr<InflightLog> log,
@@ -104,6 +120,7 @@ void Client::start_serving(InheritedState inherited) {
     write_reply_end_ = sent_bytes_;
   }
   const std::deque<ReplyCost> unseen_replies = log_->get_unseen_replies();
+  share_run_payloads(inherited.requests);
   for (LoggedRequest& request : inherited.requests) {
     restore_request(std::move(request));
   }

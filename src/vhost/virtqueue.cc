@@ -139,6 +139,15 @@ std::vector<InflightRequest> Virtqueue::take_interrupted_requests() {
   return std::exchange(interrupted_requests_, {});
 }
 
+std::vector<uint16_t> Virtqueue::list_available_heads() const {
+  const uint16_t request_count = load_word(rings_.available->idx) - next_available_index_;
+  std::vector<uint16_t> heads;
+  for (uint32_t index = 0; index < std::min<uint32_t>(request_count, size_); ++index) {
+    heads.push_back(load_available_slot(next_available_index_ + index));
+  }
+  return heads;
+}
+
 Result<std::optional<uint16_t>> Virtqueue::peek_request() {
   if (available_index_ == next_available_index_) {
     available_index_ = load_word(rings_.available->idx);

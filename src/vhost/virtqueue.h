@@ -67,6 +67,8 @@ class Virtqueue {
 
   /// Returns the requests that were in flight before the start. They then count as taken.
   std::vector<InflightRequest> take_interrupted_requests();
+  /// Returns the heads of the requests that are yet to be taken. Requires a started queue.
+  std::vector<uint16_t> list_available_heads() const;
   /// Returns the head of the next request. If there is none, the driver's next one causes a kick.
   Result<std::optional<uint16_t>> peek_request();
   /// `head` is the result of `peek_request`.

@@ -176,11 +176,23 @@ class BlockedSourceWrite : public MigrationFault {
   BlockedSourceWrite() {
     attach_both_hosts();
     cluster.isolate_machines({"host-0"});
-    source->submit_request(RequestType::kWrite, kSector);
+    // A write of the same range would execute together with the next one.
+    source->submit_request(RequestType::kWrite, {kSector.offset, 2 * kSector.length});
     submit_source_write();
     overwrite_on_destination();
   }
 };
+
+TEST_F(MigrationFault, RevokedWriteOfARunGetsAnIoErrorAndIsNotRepeated) {
+  attach_both_hosts();
+  cluster.isolate_machines({"host-0"});
+  source->submit_request(RequestType::kWrite, kSector);
+  submit_source_write();
+  overwrite_on_destination();
+  cluster.get_network().heal_all();
+  EXPECT_EQ(wait_for_source_errno(), EIO);
+  EXPECT_TRUE(read_sector(*destination));
+}
 
 TEST_F(BlockedSourceWrite, FailsWhileTheDestinationIsAttached) {
   cluster.get_network().heal_all();

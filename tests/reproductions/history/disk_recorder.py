@@ -32,6 +32,15 @@ STYLES = {
     "hot": dict(
         span=512, sizes=[1, 8, 24, 200], depth=16, rate=400, weights=[50, 36, 4, 4, 4, 1, 1, 1]
     ),
+    # Most writes have the range of the previous one, and execute together with it.
+    "repeated": dict(
+        span=512,
+        sizes=[1, 16, 128],
+        depth=16,
+        rate=1500,
+        repeat_share=0.8,
+        weights=[15, 80, 1, 1, 1, 1, 0, 0],
+    ),
     "mixed": dict(
         span=12 * MIB,
         sizes=[2, 16, 16, 128, 600],
@@ -605,6 +614,8 @@ class DiskRecorder:
             if self.style.get("steady"):
                 count = self.style["sizes"][0]
                 sector -= sector % count
+            elif choice < self.style.get("repeat_share", 0) and self.recent_ranges:
+                sector, count = self.recent_ranges[-1]
             elif kind.startswith("long"):
                 kind = "status" if kind == "long_status" else rng.choice(["trim", "zero"])
                 count = rng.randint(1, min(size, transport.max_range_sectors))

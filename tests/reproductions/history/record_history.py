@@ -64,6 +64,13 @@ PROFILES = {
         pause=2,
         long_share=0,
     ),
+    "runs": dict(
+        faults="host_kill,host_kill,host_stop,host_doubt,host_holder,kill,pause",
+        actions="backup,backup,reconnect,migrate",
+        disks="repeated,repeated,repeated,repeated,repeated,repeated",
+        pause=2,
+        long_share=0,
+    ),
     "membership": dict(faults="replace,drain,wipe,rollback,kill,host_doubt,manager", pause=3),
     "restore": dict(
         faults="restore,restore,restore,kill,pause,chain,crash,drain,host_doubt,host_kill",

@@ -26,6 +26,7 @@ struct RecordingBackend final : frontend::Backend {
   void discard_requests(uint64_t client_id, bool only_writes) override {
     discards.emplace_back(client_id, only_writes);
   }
+  bool accepts_write_runs() const override { return has_write_runs; }
   void set_connection_count(size_t count) override { connection_count = count; }
 
   frontend::Request take_request(size_t index) {
@@ -60,6 +61,7 @@ struct RecordingBackend final : frontend::Backend {
   std::vector<frontend::Request> requests;
   std::vector<std::pair<uint64_t, bool>> discards;
   size_t connection_count = 0;
+  bool has_write_runs = false;
 };
 
 /// What an agent process has for one disk.
@@ -125,9 +127,19 @@ class ExportFixture : public testing::Test {
     }
   }
 
+  /// As in another QEMU process, after a migration or a restore.
+  void lose_inflight_region() {
+    guest.front_end.filter_packet = [](sim::IpcPacket& packet) {
+      if (MessageType{std::to_integer<uint32_t>(packet.bytes[0])} ==
+          MessageType::kSetInflightRegion) {
+        packet.files = {std::make_shared<sim::MemoryFile>(kMiB)};
+      }
+    };
+  }
+
   /// Returns once the guest has reconnected.
-  void restart_agent() {
-    agent.emplace(process, paths);
+  void restart_agent(bool has_write_runs = false) {
+    agent.emplace(process, paths).backend.has_write_runs = has_write_runs;
     simulation.run_for(1100ms);
   }
 

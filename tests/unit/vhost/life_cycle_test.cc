@@ -28,15 +28,6 @@ class LifeCycle : public ExportFixture {
     return sector_count * kSectorBytes;
   }
 
-  /// As in another QEMU process, after a migration or a restore.
-  void lose_inflight_region() {
-    guest.front_end.filter_packet = [](sim::IpcPacket& packet) {
-      if (MessageType{std::to_integer<uint32_t>(packet.bytes[0])} == kSetInflightRegion) {
-        packet.files = {std::make_shared<sim::MemoryFile>(kMiB)};
-      }
-    };
-  }
-
   std::vector<uint64_t> take_dirty_pages() const {
     const std::span<std::byte> log = guest.front_end.get_log()->get_bytes();
     std::vector<uint64_t> pages;

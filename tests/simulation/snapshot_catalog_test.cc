@@ -2,6 +2,7 @@
 #include <list>
 
 #include "manager/catalog/catalog_keys.h"
+#include "manager/catalog/event_log.h"
 #include "protocol/layer_table.h"
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/metadata_backup.h"
@@ -240,6 +241,24 @@ TEST(SnapshotReader, SpendsNoneOfTheGuestsReservationInAStorm) {
   EXPECT_GT(measure_rate(pool, guest, 5s), 0.95 * 1500);
   // The reader gets at least half of an equal share of the remaining 2,500 units per second.
   EXPECT_GT(read_count * kCharacterBytes / kUnitBytes, 5 * 2500 / 5 / 2);
+}
+
+TEST(SlowSnapshotEvents, DisplaceNoOtherChange) {
+  constexpr size_t kDiskCount = 1000;
+  SnapshotPool pool;
+  Json disks = Json::array();
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    disks.push_back({{"name", std::to_string(index)}, {"size_bytes", kMiB}});
+  }
+  pool.send_request("POST", "bulk/create", {{"disks", disks}});
+  for (size_t night = 0; night <= kMaxChangeEventCount / kDiskCount; ++night) {
+    Json names = Json::array();
+    for (size_t index = 0; index < kDiskCount; ++index) {
+      names.push_back(fmt::format("{}@{}", index, night));
+    }
+    pool.send_request("POST", "snapshots", {{"snapshots", names}});
+  }
+  EXPECT_EQ(pool.list_values("events?type=disk_created&limit=5000", "disk").size(), kDiskCount);
 }
 
 TEST(SnapshotSetting, IsOffByDefault) {

@@ -1,4 +1,6 @@
 // A snapshot's readers neither repair nor replay, so the seal must settle every earlier write.
+#include "protocol/metadata_keys.h"
+#include "sim/cluster/metadata_backup.h"
 #include "sim/cluster/stored_data.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/snapshot_pool.h"
@@ -218,9 +220,18 @@ TEST(SealAndMigration, IsRefusedAndADeletionFencesNeitherHost) {
   EXPECT_THAT(pool.get_refusal("POST", "snapshots", {{"snapshots", {"vm@x"}}}),
               HasSubstr("is migrating"));
   source.write_text("b");
-  pool.send_request("DELETE", "snapshots/vm@old");
+  const uint32_t source_epoch = pool.get_json("disks/vm")["attach_epoch"];
   EXPECT_EQ(destination.read_text(), "baaa");
+  pool.send_request("DELETE", "snapshots/vm@old");
   pool.run_for(2s);
+  // The source could still have been completing its requests.
+  for (const MetadataEntry& entry : read_metadata(pool)) {
+    if (pb::Revocation revocation;
+        entry.key.starts_with(kRevocationPrefix) && revocation.ParseFromString(entry.value)) {
+      EXPECT_EQ(revocation.layers().released_size(), 1);
+      EXPECT_EQ(revocation.minimum_attach_epoch(), source_epoch);
+    }
+  }
   source.write_text(".b");
   destination.write_text("..c");
   pool.send_request("POST", "disks/vm/detach", {{"host", "host-0"}, {"force", true}});

@@ -125,7 +125,13 @@ EventRetention& EventLog::select_retention(const pb::EventRecord& event) {
 
 void EventLog::retain_event(uint64_t sequence, const pb::EventRecord& event) {
   EventRetention& retention = select_retention(event);
-  retention.add_event(&retention == &misses_ ? event.disk_name() : "", sequence);
+  // One night's backups of a large pool would displace every other change.
+  const bool is_of_snapshot = event.type() >= pb::EventRecord::SNAPSHOT_CREATED &&
+                              event.type() <= pb::EventRecord::SNAPSHOT_DETACHED;
+  retention.add_event(&retention == &misses_ ? event.disk_name()
+                      : is_of_snapshot       ? "snapshots"
+                                             : "",
+                      sequence);
 }
 
 void EventLog::commit_batch() {

@@ -7,6 +7,7 @@ import random
 import re
 import signal
 import subprocess
+from pathlib import Path
 
 import nbd
 import pytest
@@ -246,12 +247,15 @@ def test_export_continues_across_a_crash_of_its_agent_and_leaves_no_file_there(
         wait_until(
             lambda: any(path.stat().st_size > MIB for path in tmp_path.iterdir()), "the copy starts"
         )
-        assert list(cluster.directory.rglob("vm@a*"))
+        (export,) = cluster.run_json("snapshot", "list")[0]["exports"]
+        socket_path = Path(export["nbd_uri"].partition("socket=")[2])
+        assert socket_path.exists()
         cluster.control("kill", "host-1")
         cluster.control("start", "host-1")
     assert process.returncode == 0
     run_program("qemu-img", "compare", "-F", "raw", file, uri)
-    wait_until(lambda: not list(cluster.directory.rglob("vm@a*")), "the agent removes its files")
+    pattern = f"*{socket_path.stem}*"
+    wait_until(lambda: not list(socket_path.parent.glob(pattern)), "the agent removes its files")
 
 
 def test_procedures_of_the_manual_run_as_written(start_cluster, tmp_path):

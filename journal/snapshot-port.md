@@ -77,6 +77,36 @@ purged. A disk that was rolled back seemed empty, because its data has an earlie
 Main's `DiskUsageRequest` includes metadata and the copies of a rebuild, and a server holds only one such request. The archive surveyed all disks periodically, for
 reserved space. `disk show` instead asks one full copy of each group for its counters. It is a request of its own, so that the hooks' `GET` of a disk never waits for a server.
 
+## Events
+
+A night of 12,000 backups adds 48,000 events, and the log of changes holds 30,000. They are now a subject of their own, which displaces itself first.
+
+## What the tests find
+
+Each rule was removed by an uncommitted patch, in batches of rules with separate tests. Some of the tests were written after their rule.
+
+| Removed | Failing test in `tests/simulation/snapshot_*_test.cc` |
+| --- | --- |
+| the seal waits for the position | `RollbackAfterTheSealIsDetectedWithoutTheOwner` |
+| the seal waits for replays; the sealer gets the released writes | `SealAfterTheRollbackWaitsForTheReplay` |
+| no freeze with a deferred sector | `FailsUntilTheSectorsAreReadable` |
+| the restore's guard of a rollback; of a snapshot | `AnOwnerThatHasNotReportedPreventsARollbackAndASnapshot` |
+| a server is no owner | `InterruptedSnapshotOfADetachedDiskIsNoAttachment` |
+| no snapshot in a migration; a release keeps the minimum | `IsRefusedAndADeletionFencesNeitherHost`. It missed the second at first, and now reads the revocation. |
+| a clone is not blank | `HookCannotAttachAClone` |
+| no revocation of a reader; one for a silent host | `NightlyBackupsLeaveNoRecord`; `ReaderOfASilentHostIsRevokedUntilTheSnapshotEnds` |
+| the purger skips origins; counts a lineage | the two tests of `PurgerWithSnapshots` |
+| the events' subject | `DisplaceNoOtherChange` |
+
+No directed test covers the repeated second round, the tombstone over a deferred sector, the retired disk's deletion count or a forged view of a standby host.
+
+## Times
+
+[The manual](../docs/snapshots.md#speed) has one run of the benchmark. The wait for etcd did not show in it: a snapshot of a busy disk took 28 ms, and 22 to 37 ms in the archive's four runs. 12,000
+snapshots took 7.4 s without the archive's batching of events, and 7.4 to 8.1 s with it, so that was not ported. The runs are not comparable in detail, because the machine's load differed.
+
+An export of scattered 4 KiB blocks copies only about 10 MiB/s. The archive found `qemu-nbd`'s allocation of L2 tables to be the limit; that was not examined again.
+
 ## A wrong guess
 
 The host's check of a block status reply was taken for unrelated to layers, and not ported. No simulator test listed the extents of a layer above 0, so all of them passed, and the first end-to-end test

@@ -91,6 +91,7 @@ Each rule was removed by an uncommitted patch, in batches of rules with separate
 | the seal waits for replays; the sealer gets the released writes | `SealAfterTheRollbackWaitsForTheReplay` |
 | no freeze with a deferred sector | `FailsUntilTheSectorsAreReadable` |
 | the restore's guard of a rollback; of a snapshot | `AnOwnerThatHasNotReportedPreventsARollbackAndASnapshot` |
+| a retired disk raises its deletion count | `LaterRollbackPreventsAnAttachmentBeforeTheScans` |
 | a server is no owner | `InterruptedSnapshotOfADetachedDiskIsNoAttachment` |
 | no snapshot in a migration; a release keeps the minimum | `IsRefusedAndADeletionFencesNeitherHost`. It missed the second at first, and now reads the revocation. |
 | a clone is not blank | `HookCannotAttachAClone` |
@@ -98,7 +99,7 @@ Each rule was removed by an uncommitted patch, in batches of rules with separate
 | the purger skips origins; counts a lineage | the two tests of `PurgerWithSnapshots` |
 | the events' subject | `DisplaceNoOtherChange` |
 
-No directed test covers the repeated second round, the tombstone over a deferred sector, the retired disk's deletion count or a forged view of a standby host.
+No directed test covers the repeated second round, the tombstone over a sector that is deferred in a lower layer, or a forged view of a standby host.
 
 ## Times
 

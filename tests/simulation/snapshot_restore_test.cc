@@ -88,6 +88,19 @@ TEST_P(SnapshotRestore, LaterRollbackLeavesNoOlderDataUnderTheName) {
   EXPECT_EQ(pool.read_text("vm"), "raaa");
 }
 
+TEST_P(SnapshotRestore, LaterRollbackPreventsAnAttachmentBeforeTheScans) {
+  pool.send_request("POST", "snapshots/vm@a/rollback");
+  for (ManagerNode* manager : pool.get_managers()) {
+    manager->frame_filter = [](const Identity&, const Frame& frame) {
+      pb::ControlMessage message;
+      return frame.parse(message) && message.has_orphan_report() ? kDropFrame : kDeliverFrame;
+    };
+  }
+  restore_backup();
+  EXPECT_THAT(pool.get_refusal("POST", "disks/vm/attach", {{"host", "host-0"}}),
+              HasSubstr("after the restored backup"));
+}
+
 TEST_P(SnapshotRestore, DeletedDiskOfTheBackupKeepsItsSnapshots) {
   pool.send_request("DELETE", "disks/vm");
   backup = read_metadata(pool);

@@ -67,6 +67,20 @@ TEST_P(SealOfAnUnreadableWriteInDoubt, FailsUntilTheSectorsAreReadable) {
   expect_one_value();
 }
 
+TEST_P(SealOfAnUnreadableWriteInDoubt, SucceedsAfterATrimOfTheSectors) {
+  EXPECT_EQ(take_snapshot().status, 409);
+  if (!GetParam()) {
+    cluster.move_disk();
+  }
+  ASSERT_TRUE(cluster.disk.get_client().execute_request(check::RequestType::kZero,
+                                                        SingleGroupCluster::kBlock));
+  ASSERT_EQ(take_snapshot().status, 201);
+  for (const auto& [device, offset] : pages) {
+    device->set_unreadable(offset, false);
+  }
+  expect_one_value();
+}
+
 /// Server 1 has an image from before the write of "b". The parameter leaves the disk attached.
 class SealAndRollback : public testing::TestWithParam<bool> {
  protected:

@@ -87,9 +87,13 @@ TEST_F(LifeCycle, FirstReadOfARestoredGuestYieldsToAWriteOfAnotherQueue) {
   run_turns();
   lose_inflight_region();
   restart_agent();
-  ASSERT_THAT(get_backend().requests, SizeIs(2));
-  const frontend::Request& read = get_backend().requests.front();
-  EXPECT_TRUE(read.client->is_overtaken(read));
+  ASSERT_THAT(get_backend().requests, SizeIs(1));
+  const frontend::Request read = get_backend().take_request(0);
+  ASSERT_TRUE(read.client->must_delay_read(read));
+  read.client->delay_read(read, std::array{Buffer::allocate_zeroed(512)});
+  complete_requests();
+  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0), Pair(2, 0), Pair(3, 0)));
+  EXPECT_EQ(guest.read_data, std::vector<std::byte>(512));
 }
 
 TEST_F(LifeCycle, OverlappingWritesRunOneAtATimeAcrossQueuesAndRestarts) {

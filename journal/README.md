@@ -29,6 +29,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Format 1 on the code of format 2](first-format-on-shared-code.md)
 - [Why 107,100 seeds missed the loss through shedding](forgotten-substitutes.md)
 - [The bounded rate control with 400 hosts](four-hundred-hosts.md)
+- [What the front ends cost](front-end-profile.md)
 - [The default group count follows the servers](group-count.md)
 - [The index on the device](index-on-the-device.md)
 - [Pins: a server on an index that is not in memory](index-pins.md)
@@ -86,6 +87,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The store's index and its restart time](store-index-and-restart.md)
 - [Store layout: log, copy-on-write, or both](store-layout.md)
 - [A store's pool and server](store-owner.md)
+- [The store's CPU time per write](store-write-cpu.md)
 - [Merging a former member with its successor](successor-merge.md)
 - [One surplus budget per bottleneck](surplus-budget.md)
 - [Grants of the surplus](surplus-grants.md)

@@ -45,7 +45,8 @@ An NBD client that must reconnect resends in its own order, which the [fault mod
 The random test `StaysLinearizableForReadersThroughCrashesAndLostReplies` passed with each of these removed. The anomaly needs a read between two repetitions, which only the directed tests arrange.
 The history recorder rarely repeated a range, so it has the new profile `runs`.
 
-The simulator passed 1,500 seeds from 42,000,000 with a temporary workload of mostly equal ranges (Zipf 2, bursts of up to 8).
+The simulator passed 1,500 seeds from 42,000,000 with a temporary workload of mostly equal ranges (Zipf 2, bursts of up to 8), and 1,500 unchanged ones from 42,100,000.
+The profile `runs` at seeds 41003 and 41004, 60 s each with both protocols, found no stale read or lost write. It did find a mistake in the fix of [VM-58](VM-58-overtaken-read.md).
 
 ## Gain
 

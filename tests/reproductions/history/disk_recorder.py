@@ -203,11 +203,14 @@ class DiskRecorder:
     def wait_seconds(self, seconds):
         yield from self.wait_until(lambda: False, seconds)
 
-    def run_command(self, *arguments, attempts=60, accepted_errors=()):
+    def run_command(self, verb, *options, **retry_options):
+        return (yield from self.run_program(["disk", verb, self.name, *options], **retry_options))
+
+    def run_program(self, arguments, attempts=60, accepted_errors=()):
         for _ in range(attempts):
             start = time.monotonic()
             process = subprocess.Popen(
-                ["flowdisk", "disk", arguments[0], self.name, *map(str, arguments[1:])],
+                ["flowdisk", *map(str, arguments)],
                 stdout=subprocess.PIPE,
                 stderr=subprocess.PIPE,
                 text=True,
@@ -217,7 +220,8 @@ class DiskRecorder:
             output, error = process.communicate()
             self.log_event(
                 "command",
-                arguments=arguments,
+                arguments=arguments[1:],
+                is_own_disk=(arguments[0], arguments[2]) == ("disk", self.name),
                 start=start,
                 status=process.returncode,
                 error=error.strip(),
@@ -526,6 +530,10 @@ class DiskRecorder:
             yield from self.wait_seconds(0.5)
         self.log_event("policy", start=start, limit=limit, bandwidth=bandwidth)
 
+    def verify_final_state(self):
+        """Runs before each final read of the disk."""
+        yield
+
     def run_script(self):
         self.announced_size = self.initial_size = self.size
         yield from self.create_disk()
@@ -565,6 +573,7 @@ class DiskRecorder:
             yield from self.wait_until(lambda: not 0 <= self.phase.value < phase, 400)
             if self.phase.value != phase:
                 return
+            yield from self.verify_final_state()
             step = min(max(self.style["sizes"] + [128]), 1024)
             self.scripted_reads.extend(
                 (sector, min(step, first + count - sector))

@@ -28,6 +28,8 @@ import check_history
 from disk_recorder import DiskRecorder
 from fault_injector import CONTROL_FAULTS, HOST_FAULTS, SERVER_FAULTS, FaultInjector
 from history_pool import LocalPool, SetupError, enter_network_namespace
+from saturating_load import DISK_NAMES, measure_storage_threads, run_saturating_load
+from snapshot_recorder import SnapshotRecorder
 from volatile_device import VolatileDevice
 
 # The field numbers of pb::Revocation.
@@ -115,6 +117,16 @@ PROFILES = {
         server_size="128M",
     ),
     "slow": dict(faults="short_pauses,short_pauses,slow,leave,kill,host_doubt,host_kill", pause=3),
+    "snapshots": dict(
+        faults=LEAVE_FAULTS + ",kill,pause,chain,double,crash,wipe,drain,host_kill,host_pause,"
+        "host_doubt,host_cut,manager,etcd",
+        actions="snapshot,snapshot,snapshot,clone,clone,export,rollback,"
+        "reconnect,force,migrate,reattach,recreate,recover",
+        disks="hot,mixed,tiny,sparse,trimmer,trimmer",
+        server_size="512M",
+        pause=4,
+        long_share=0.03,
+    ),
     "upgrade": dict(faults="version,version,leave,kill", pause=3, long_share=0),
     "shared": dict(
         faults=",".join(HOST_FAULTS) + ",manager,managers,etcd,kill",
@@ -164,6 +176,9 @@ def parse_options():
             " pool.group_count=8"
         ),
     )
+    parser.add_argument(
+        "--saturate", action="store_true", help="adds fio's load; use it with --shape server-iops=0"
+    )
     parser.add_argument("--control", action="store_true", help="injects no fault")
     parser.add_argument("--output-directory", help="keeps the record and the logs there")
     options = parser.parse_args()
@@ -211,6 +226,8 @@ def start_pool(pool, options):
             pool.released_nodes.add(node["name"])
         pool.start_node(node["name"])
     pool.run_command("wait", "--timeout", 60, check=True)
+    if "snapshot" in options.actions:
+        pool.run_command("snapshot", "enable", check=True)
     return shape
 
 
@@ -298,10 +315,14 @@ def record_run(pool, directory, options):
         errors=injector.errors,
         statuses=statuses,
         recoveries=[],
+        fio_errors=[],
+        storage_thread_seconds={},
     )
 
     def sample_status():
         injector.detect_exits()
+        if options.saturate:
+            run["storage_thread_seconds"].update(measure_storage_threads(pool))
         with open("/proc/stat") as file:
             rows = [
                 line.split()
@@ -331,7 +352,7 @@ def record_run(pool, directory, options):
             sample_status()
 
     for index, style in enumerate(options.disks.split(",")):
-        recorder = DiskRecorder(
+        recorder = (SnapshotRecorder if "snapshot" in options.actions else DiskRecorder)(
             f"{style}{index}",
             style,
             options.seed,
@@ -343,14 +364,14 @@ def record_run(pool, directory, options):
         workers[recorder.name] = multiprocessing.Process(target=recorder.record, daemon=True)
         workers[recorder.name].start()
     time.sleep(3)
-    threads = injector.start_threads(options.pause)
-    try:
+    with contextlib.ExitStack() as stack:
+        if options.saturate:
+            stack.enter_context(run_saturating_load(pool, run["fio_errors"]))
+        for thread in injector.start_threads(options.pause):
+            stack.callback(thread.join)
+        stack.callback(injector.stop_event.set)
         while time.monotonic() < run["start"] + options.duration:
             sample_status()
-    finally:
-        injector.stop_event.set()
-        for thread in threads:
-            thread.join()
     phase.value, run["load_end"] = 1, time.monotonic()
     verify_disks()
     is_redundant = pool.wait_until_redundant(150, sample_status)  # The rejoin delay reaches 128 s.
@@ -383,7 +404,7 @@ def record_run(pool, directory, options):
             injector.errors.append(f"the recorder of {name} exited with {worker.exitcode}")
     run["events"] = {name: pool.query_json("event", "list", "--disk", name) for name in workers}
     run["modes"] = list_file_modes(pool)
-    run["space_after_purge"] = purge_disks(pool, workers)
+    run["space_after_purge"] = purge_disks(pool, [*workers, *DISK_NAMES * options.saturate])
     run["lost_sector_count"] = sum(
         device.lost_sector_count.value for device in pool.devices.values()
     )

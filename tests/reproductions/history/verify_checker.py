@@ -221,6 +221,33 @@ def list_cases():
             request(3, "read", start, 3.1, 4, client=2),
             request(4, "write", 3.04, 3.05, client=2),
         ], dict(intervals=intervals)
+    # The snapshot is created from 2.5 to 8 s. Sector 0 is written twice before sector 1.
+    for values, expected in (
+        ((1, 0), None),
+        ((2, 3), None),
+        ((0, 0), "unexpected_zeros"),
+        ((1, 3), "stale_data"),
+        ((4, 3), "future_read"),
+    ):
+        snapshot = dict(
+            kind="snapshot",
+            id=5,
+            start=2.5,
+            end=8,
+            first_attachment=1,
+            last_attachment=1,
+            generation=0,
+            runs=[(sector, sector + 1, value) for sector, value in enumerate(values)],
+        )
+        yield f"snapshot with the writes {values}", expected, [
+            first,
+            second,
+            request(3, "write", 5, 6, sector=1),
+            request(4, "write", 9, 10),
+        ], dict(events=[snapshot])
+    yield "changed snapshot", "snapshot_differs", [first], dict(
+        events=[dict(kind="comparison", source="snapshot", difference_count=1)]
+    )
     for error, expected in (errno.EINVAL, None), (0, "wrong_error"):
         yield f"invalid request with error {error}", expected, [first], dict(
             events=[dict(kind="invalid_request", expected=errno.EINVAL, error=error)]

@@ -1,7 +1,7 @@
 """Adds snapshots, clones, rollbacks and exports to the record of a disk.
 
 The first read of a snapshot is recorded, and the checker treats it as one read of the disk during
-`snapshot create`. Every later read of it, also through a clone, a rollback or a file, must be equal.
+`snapshot create`. Every later read, also through a clone, a rollback or a file, must be equal.
 """
 import contextlib
 import dataclasses

@@ -1,0 +1,33 @@
+# Review of the checks that changed after f2b0da5
+
+A model-labelled review of each changed check against its diff, independent of those changes. The question was whether the replacement is as strict.
+
+## Weaker
+
+| Check | What it no longer showed | Now |
+| --- | --- | --- |
+| The history checker's allowance for `EPERM` after an ambiguous NBD reconnection (ae20ea2f) | It accepted a refusal although no other connection had written, so a VM that is locked out after a restart of its agent would have passed. An allowance also outlasted the connection that had used it up. | Both are violations, and `verify_checker.py` plants them. |
+| `ADepartingServerIsReportedAndTakesItsGroupsBackOnceItHasRecovered` (d274c508) | It runs only with a leave timeout of 0, and `slow_leave_test.cc` has no such case. | reported |
+
+## As strict, or stricter
+
+| Check | Verdict |
+| --- | --- |
+| REPAIR-12's power loss also ends the socket holder (4ebd4b65) | As strict: a power loss does end it. |
+| The store's fuzzer (819983dd) | Stricter: each input runs in three cases, and only format 2 may fail a scan. |
+| `cluster up` of 0.2.1 in `conftest.py` (8a485c0f) | As strict for the current program. The tolerance needs the release's exact message. |
+| The set-ups that assumed store format 1 (2bc488da) | As strict. A torn commit whose position a peer has heard is a rollback, which other tests cover. |
+| `count_fetch_replies`, `ReachesAMergeWhoseBaseWasRolledBack` (150b6fb0) | As strict. |
+| `cluster stop` sends servers SIGINT (150b6fb0) | No check is weaker, but the older tests of rolling restarts and upgrades no longer send systemd's signal. The recorder's profiles `leaves`, `power_leaves` and `upgrade` do. |
+| `write_access_test.cc`, `OrderedWorkload` (ae20ea2f) | Stricter for safety. The true writer among two ambiguous reconnections now gets `EPERM`, as the manual says. VM-58's test needs a client that the agent can identify. |
+| `IsRedirectedWithinASecondOfAPathFailure` (8842f2b9) | Stricter: every stalled read of both servers, within the same second. |
+| STALE-22's tests (c7a5d4d9) | Stricter: an expected failure became a check. |
+| `SpreadsTheHandshakesOfAllHostsOverSeconds` (97bb6b24), `run_and_judge` (0c10609e) | The bounds and assertions are unchanged. |
+
+## Checks that this review changed
+
+| Check | Problem | Change, and the evidence for its strictness |
+| --- | --- | --- |
+| `restored_write_undoes_zeroes.py` ([STALE-13](STALE-13-restored-write-replaces-zeros.md)) | It hung. Its crash kept the host's replay log, so the first read rightly waited for the server that the script starts later. | The crash is a power loss, which also deletes the socket directory. With `needs_tombstones` ignored in `range_plan.cc` and `io_service.cc`, both cases show the original 16 of 48 blocks, and otherwise 0. `--keep-replay-log` keeps the former crash. |
+| The history checker's freed space | Every run failed, because each store now has a catch-up cursor of 168 bytes per group. | It expects exactly one for each of the server's groups. An upper bound would have hidden SPACE-38. |
+| The history checker's arrival order | Seeds 44011 and 44013 had a write that overtook a read within 0.4 s. | **Looser:** it accepts that for a read before the first reply of a possible reconnection, as the [protocol](../docs/protocol.md#resent-nbd-writes) specifies. Those reads must still be linearizable. |

@@ -138,9 +138,9 @@ class LocalPool:
         os.truncate(path, 0)
         os.truncate(path, size)
 
-    def wait_until_redundant(self, timeout, should_abort=lambda: False):
-        """Returns whether all servers were up and all groups had two copies for 2 s, within
-        `timeout` seconds."""
+    def wait_until_redundant(self, timeout, should_abort=lambda: False, stable_seconds=2):
+        """Returns whether all servers were up and all groups had two copies for `stable_seconds`,
+        within `timeout` seconds."""
         deadline, first_success = time.monotonic() + timeout, None
         while time.monotonic() < deadline and not should_abort():
             status = self.query_json("status")
@@ -150,7 +150,7 @@ class LocalPool:
                 and not (status["degraded_groups"] or status["unavailable_groups"])
             ):
                 first_success = first_success or time.monotonic()
-                if time.monotonic() - first_success >= 2:
+                if time.monotonic() - first_success >= stable_seconds:
                     return True
             else:
                 first_success = None

@@ -101,6 +101,7 @@ PROFILES = {
         disks="hot,mixed,tiny,sparse,trimmer,cold",
     ),
     "leaves": dict(faults=LEAVE_FAULTS + ",chain,host_doubt,host_kill,manager,etcd", pause=3),
+    "images": dict(faults="image,image,image,leave,host_doubt,host_kill", pause=2, long_share=0),
     "power_leaves": dict(
         faults=LEAVE_FAULTS + ",crash,device_failure,host_doubt,host_kill",
         pause=3,

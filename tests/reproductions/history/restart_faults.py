@@ -104,6 +104,23 @@ def inject_leave_with_data_loss(
     injector.pool.wait_until_redundant(60)
 
 
+def inject_image(injector: "FaultInjector", servers: list[str], rng: random.Random) -> None:
+    """A server returns with an image that is a few journal segments old, and that may be from
+    before or during a catch-up. Its partners keep running, so they may accept its cursors."""
+    server, verbs = injector.damaged_server or servers[0], ["leave", "kill", "pause"]
+    for step in rng.choice([["copy"], ["outage", "copy"], ["copy", "outage"]]):
+        if step == "copy":
+            image_path = copy_device(injector, server)
+        else:
+            with injector.disable_nodes(rng.choice(verbs), [server]):
+                injector.stop_event.wait(rng.uniform(0, 3))
+        time.sleep(rng.choice([0, 0.3, 1, 2, 3]))
+    if injector.pool.wait_until_redundant(30, stable_seconds=0):
+        with injector.disable_nodes(rng.choice(verbs[:2]), [server]):
+            restore_device(injector, server, image_path)
+        injector.pool.wait_until_redundant(60)
+
+
 def inject_recent_image(injector: "FaultInjector", servers: list[str], rng: random.Random) -> None:
     """All servers crash. One starts without its last writes, whose position etcd does not have,
     and another starts late. Only the hosts' replay logs then know of those writes."""
@@ -165,6 +182,7 @@ RESTART_FAULTS: dict[str, Callable[["FaultInjector", list[str], random.Random], 
     "leave_failure": inject_leave_with_failure,
     "leave_crash": inject_leave_with_crash,
     "leave_loss": inject_leave_with_data_loss,
+    "image": inject_image,
     "recent_image": inject_recent_image,
     "short_pauses": inject_short_pauses,
     "version": inject_version_change,

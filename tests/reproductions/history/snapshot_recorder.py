@@ -8,18 +8,20 @@ import dataclasses
 import json
 import os
 import subprocess
+import tempfile
 import time
 from typing import Any, Generator, Iterator, Optional, TypeVar
 
 import numpy
 
 from disk_recorder import DiskRecorder
-from transports import NbdTransport, decode_read, encode_write
+from transports import SECTOR_BYTES, NbdTransport, decode_read, encode_write
 
 T = TypeVar("T")
 Coroutine = Generator[None, None, T]
 # The write id of each sector of the disk's regions, in their order.
 Contents = numpy.ndarray
+Run = tuple[int, int, int]
 MAX_SNAPSHOT_COUNT, STEP_SECTORS, QUEUE_DEPTH, TRANSFER_TIMEOUT_SECONDS = 5, 512, 8, 120
 NOT_FOUND_ERRORS = ["exist", "no disk", "no snapshot", "not found"]
 
@@ -106,11 +108,7 @@ class SnapshotRecorder(DiskRecorder):
             yield from self.wait_seconds(0.1)
         return [results[index] for index in range(len(requests))]
 
-    def read_contents(self, uri: str) -> Coroutine[tuple[Contents, list[tuple[int, int, int]]]]:
-        """Also returns the contents as runs of `decode_read`."""
-        replies = yield from self.transfer_requests(
-            uri, [("read", sector, count, None) for sector, count in self.read_ranges]
-        )
+    def decode_contents(self, replies: list[bytes]) -> tuple[Contents, list[Run]]:
         runs = [
             run
             for (sector, _), data in zip(self.read_ranges, replies)
@@ -119,9 +117,26 @@ class SnapshotRecorder(DiskRecorder):
         counts = [end - first for first, end, _ in runs]
         return numpy.repeat([value for _, _, value in runs], counts), runs
 
-    def compare_contents(self, source: str, uri: str, expected: Contents) -> Coroutine[None]:
+    def read_export(self, uri: str) -> Coroutine[list[bytes]]:
+        requests = [("read", sector, count, None) for sector, count in self.read_ranges]
+        return (yield from self.transfer_requests(uri, requests))
+
+    def read_image(self, path: str) -> Coroutine[list[bytes]]:
+        with tempfile.NamedTemporaryFile() as file:
+            process = subprocess.Popen(["qemu-img", "convert", "-O", "raw", path, file.name])
+            yield from self.wait_until(lambda: process.poll() is not None, 60)
+            if process.returncode != 0:
+                raise RuntimeError(f"qemu-img convert {path} exited with {process.returncode}")
+            return [
+                os.pread(file.fileno(), count * SECTOR_BYTES, sector * SECTOR_BYTES)
+                for sector, count in self.read_ranges
+            ]
+
+    def compare_contents(
+        self, source: str, reader: Coroutine[list[bytes]], expected: Contents
+    ) -> Coroutine[None]:
         start = time.monotonic()
-        contents, _ = yield from self.read_contents(uri)
+        contents, _ = self.decode_contents((yield from reader))
         indexes = (contents != expected).nonzero()[0]
         self.log_event(
             "comparison",
@@ -138,11 +153,13 @@ class SnapshotRecorder(DiskRecorder):
         target = [snapshot.name, "--host", self.random.choice(self.hosts)]
         uri = (yield from self.run_program(["snapshot", "attach", *target])).strip()
         if snapshot.contents is None:
-            snapshot.contents, runs = yield from self.read_contents(uri)
+            snapshot.contents, runs = self.decode_contents((yield from self.read_export(uri)))
             fields = dataclasses.asdict(dataclasses.replace(snapshot, contents=None))
             self.log_event("snapshot", id=next(self.identifiers), runs=runs, **fields)
         else:
-            yield from self.compare_contents(f"snapshot {snapshot.name}", uri, snapshot.contents)
+            yield from self.compare_contents(
+                f"snapshot {snapshot.name}", self.read_export(uri), snapshot.contents
+            )
         yield from self.run_program(
             ["snapshot", "detach", *target, "--force"], accepted_errors=["not attached"]
         )
@@ -191,7 +208,9 @@ class SnapshotRecorder(DiskRecorder):
         if self.random.random() < 0.5:
             yield from self.delete_snapshot(snapshot.name)
         yield from self.wait_seconds(self.random.uniform(0, 6))
-        yield from self.compare_contents(f"clone of {snapshot.name}", uri, expected)
+        yield from self.compare_contents(
+            f"clone of {snapshot.name}", self.read_export(uri), expected
+        )
         yield from self.run_program(
             ["disk", "detach", name, "--force"], accepted_errors=["not attached"]
         )
@@ -216,13 +235,9 @@ class SnapshotRecorder(DiskRecorder):
             )
             if output is None:
                 break
-            socket_path = f"{self.directory}/{self.name}.sock"
-            with subprocess.Popen(["qemu-nbd", "--read-only", "--socket", socket_path, path]):
-                yield from self.compare_contents(
-                    f"export of {snapshot.name} {options}",
-                    f"socket={socket_path}",
-                    snapshot.contents,
-                )
+            yield from self.compare_contents(
+                f"export of {snapshot.name} {options}", self.read_image(path), snapshot.contents
+            )
             options = ["--backing", path]
         for path in filter(os.path.exists, paths):
             os.remove(path)
@@ -241,7 +256,9 @@ class SnapshotRecorder(DiskRecorder):
         host = self.random.choice(self.hosts)
         export = json.loads((yield from self.run_command("attach", "--host", host, "--json")))
         uri, step = export["nbd_uri"], NbdTransport.max_range_sectors
-        yield from self.compare_contents(f"rollback to {snapshot.name}", uri, snapshot.contents)
+        yield from self.compare_contents(
+            f"rollback to {snapshot.name}", self.read_export(uri), snapshot.contents
+        )
         yield from self.transfer_requests(
             uri,
             [

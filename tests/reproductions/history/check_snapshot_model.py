@@ -150,8 +150,18 @@ class Model:
         self.pool.control("start", "manager-0")
         print(self.step, "metadata restore", flush=True)
         self.pool.wait_until_ready()
-        poll_until(lambda: not self.list_missing_ids(), 15)
+        poll_until(self.recover_missing_snapshots, 15)
         self.verify_snapshots(self.list_snapshots())
+
+    def recover_missing_snapshots(self) -> bool:
+        """What a rollback has replaced is an orphan if the backup does not have it. Returns whether
+        all snapshots are listed."""
+        disk_ids = {snapshot_id.partition("-")[0] for snapshot_id in self.list_missing_ids()}
+        for orphan in self.pool.get_json("orphan", "list"):
+            if orphan["id"] in disk_ids:
+                name = f"orphan{self.step}-{orphan['id']}"
+                self.try_command("orphan", "recover", orphan["id"], name, "--size", "1M")
+        return not self.list_missing_ids()
 
     def restart_server(self) -> None:
         server, verb = self.rng.choice(self.pool.servers), self.rng.choice(["kill", "wipe"])

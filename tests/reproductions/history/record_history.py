@@ -259,7 +259,6 @@ def measure_space(pool):
         entries = json.loads(path.read_text())["entries"]
     values = {key: base64.b64decode(value) for key, value in entries}
     servers = json.loads(pool.run_command("server", "list", "--json", check=True).stdout)
-    status = json.loads(pool.run_command("status", "--json", check=True).stdout)
     revocations = [
         {field.field_number: field.data for field in UnknownFieldSet(Empty.FromString(value))}
         for key, value in values.items()
@@ -273,10 +272,6 @@ def measure_space(pool):
         migrated_disk_count=len(migrated_ids),
         # The purge of an orphan, and one that a restore has repeated, name no epoch.
         orphan_count=len(disk_ids - list_disk_ids(revocations, MINIMUM_ATTACH_EPOCH_FIELD)),
-        cursor_counts={
-            server["name"]: server["group_count"] * status["upgrade_finalized"]
-            for server in servers
-        },
         used_bytes={
             server["name"]: server["used_bytes"] for server in servers if server["state"] == "up"
         },

@@ -289,11 +289,9 @@ def list_cases():
     for mode, expected in (0o600, None), (0o640, "file_mode"):
         yield f"file mode {mode:o}", expected, [first], dict(modes=dict(key=mode))
     # The map, two revocations and their sequence number take 618 bytes, and a migration's entry 96.
-    # A cursor and a leaked tombstone take 168 each.
     for used_bytes, migrated_count, orphan_count, expected in (
         (618, 0, 0, None),
         (619, 0, 0, "space_not_freed"),
-        (618 + 168, 0, 0, "space_not_freed"),
         (714, 0, 0, "space_not_freed"),
         (714, 1, 0, None),
         (618, 1, 0, "space_not_freed"),
@@ -308,8 +306,7 @@ def list_cases():
             revoked_disk_count=2,
             migrated_disk_count=migrated_count,
             orphan_count=orphan_count,
-            cursor_counts={"server-0": 2},
-            used_bytes={"server-0": used_bytes + 2 * 168},
+            used_bytes={"server-0": used_bytes},
         )
         yield f"a purge that leaves {space}", expected, [first], dict(space_after_purge=space)
 

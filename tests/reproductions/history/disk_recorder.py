@@ -147,6 +147,7 @@ STYLES = {
         weights=[70, 30, 0, 0, 0, 0, 0, 0],
     ),
 }
+STYLES["repeated_limited"] = STYLES["repeated"] | dict(limits=[200, 500, 1000])
 
 
 class Client:

@@ -7,7 +7,7 @@ A model-labelled review of each changed check against its diff, independent of t
 | Check | What it no longer showed | Now |
 | --- | --- | --- |
 | The history checker's allowance for `EPERM` after an ambiguous NBD reconnection (ae20ea2f) | It accepted a refusal although no other connection had written, so a VM that is locked out after a restart of its agent would have passed. An allowance also outlasted the connection that had used it up. | Both are violations, and `verify_checker.py` plants them. |
-| `ADepartingServerIsReportedAndTakesItsGroupsBackOnceItHasRecovered` (d274c508) | It runs only with a leave timeout of 0, and `slow_leave_test.cc` has no such case. | reported |
+| `ADepartingServerIsReportedAndTakesItsGroupsBackOnceItHasRecovered` (d274c508) | It runs only with a leave timeout of 0, and `slow_leave_test.cc` has no such case. | 6ce08900 runs it with leaves. |
 
 ## As strict, or stricter
 
@@ -29,5 +29,6 @@ A model-labelled review of each changed check against its diff, independent of t
 | Check | Problem | Change, and the evidence for its strictness |
 | --- | --- | --- |
 | `restored_write_undoes_zeroes.py` ([STALE-13](STALE-13-restored-write-replaces-zeros.md)) | It hung. Its crash kept the host's replay log, so the first read rightly waited for the server that the script starts later. | The crash is a power loss, which also deletes the socket directory. With `needs_tombstones` ignored in `range_plan.cc` and `io_service.cc`, both cases show the original 16 of 48 blocks, and otherwise 0. `--keep-replay-log` keeps the former crash. |
-| The history checker's freed space | Every run failed, because each store now has a catch-up cursor of 168 bytes per group. | It expects exactly one for each of the server's groups. An upper bound would have hidden SPACE-38. |
-| The history checker's arrival order | Seeds 44011 and 44013 had a write that overtook a read within 0.4 s. | **Looser:** it accepts that for a read before the first reply of a possible reconnection, as the [protocol](../docs/protocol.md#resent-nbd-writes) specifies. Those reads must still be linearizable. |
+| The history checker's freed space | Every run failed, because each store now has a catch-up cursor of 168 bytes per group. | It expected exactly one for each of the server's groups, which showed SPACE-38; an upper bound would have hidden it. Since that fix an empty group has no cursor, and the check is the former one again. |
+| The history checker's arrival order | Seeds 44011 and 44013 had a write that overtook a read within 0.4 s. | The manual allowed that for a possible resend, so an exception was drafted. It was dropped, because 7bfc53da keeps the order of those reads. |
+| The history checker's `health: ok` beside a drained server that is down | At seed 44032 that server was up again in the listing that follows the status. | It also accepts that, but only if the listing has every other server up. |

@@ -209,18 +209,6 @@ def list_cases():
             request(2, "read", 3, 3 + seconds, 3),
             request(3, "write", 3.01, 3.05),
         ], {}
-    restart = dict(kind="kill", nodes=["host-0"], start=2.5, end=2.9)
-    for intervals, start, expected in (
-        ([restart], 3, None),
-        ([restart], 3.03, "arrival_order"),
-        ([], 3, "arrival_order"),
-    ):
-        yield f"write overtakes a read at {start} s after {len(intervals)} restarts", expected, [
-            first,
-            request(2, "write", 3, 3.02, client=2),
-            request(3, "read", start, 3.1, 4, client=2),
-            request(4, "write", 3.04, 3.05, client=2),
-        ], dict(intervals=intervals)
     # The snapshot is created from 2.5 to 8 s. Sector 0 is written twice before sector 1.
     for values, expected in (
         ((1, 0), None),

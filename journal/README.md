@@ -109,6 +109,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Causes of the open bugs that were found after the first list](open-finds.md)
 - [Review of the checks that changed after d64d0fd](review-of-changed-checks.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
+- [Review of the checks that changed after f2b0da5](review-of-checks-in-0.3.0.md)
 - [Review of the fixes for data loss and outages](review-of-safety-fixes.md)
 - [Review of the fixes of lost data and wrong answers in 0.3.0](review-of-the-fixes-of-0.3.0.md)
 - [Review of the recorder's check of freed space](review-of-the-freed-space-check.md)

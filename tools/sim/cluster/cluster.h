@@ -124,6 +124,10 @@ class SimCluster {
 
   /// Creates and attaches a disk, and connects a client. Throws if the API refuses.
   SimDisk& add_disk(DiskOptions options = {});
+  /// Registers the disk that the API has described as `created`.
+  SimDisk& adopt_disk(const check::DiskInfo& info, const nlohmann::json& created);
+  /// Ends the clients of `disk`, and the checks of its stored copies.
+  void forget_disk(SimDisk& disk);
   /// Attaches `disk` by force and connects a new client. The previous client continues as deposed.
   /// Returns false if the API does not confirm the attachment within `timeout`.
   bool attach_disk(SimDisk& disk, size_t host, Duration timeout = 60s);

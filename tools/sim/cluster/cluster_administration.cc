@@ -77,19 +77,30 @@ SimDisk& SimCluster::add_disk(DiskOptions options) {
                              .limit = options.limit,
                              .bandwidth = options.bandwidth,
                              .weight = options.weight};
-  const DiskId id = std::stoull(created.body.at("id").get<std::string>(), nullptr, 16);
-  SimDisk& disk = *disks_.emplace_back(
-      std::make_unique<SimDisk>(get_client_environment(), info, id, options.size_bytes));
-  disk.get_history().on_write_acknowledged = [this, &disk](uint32_t index) {
-    durability_monitor_.check_write(disk.get_history(), index);
-    holder_monitor_.record_write(disk, index);
-  };
+  SimDisk& disk = adopt_disk(info, created.body);
   if (options.host && !(attach_disk(disk, *options.host) &&
                         simulation_.run_until([&] { return disk.get_client().is_connected(); }))) {
     throw std::runtime_error(
         fmt::format("cannot attach disk '{}' to host {}", options.name, *options.host));
   }
   return disk;
+}
+
+SimDisk& SimCluster::adopt_disk(const check::DiskInfo& info, const nlohmann::json& created) {
+  const DiskId id = std::stoull(created.at("id").get<std::string>(), nullptr, 16);
+  SimDisk& disk = *disks_.emplace_back(
+      std::make_unique<SimDisk>(get_client_environment(), info, id, created.at("size_bytes")));
+  disk.get_history().on_write_acknowledged = [this, &disk](uint32_t index) {
+    durability_monitor_.check_write(disk.get_history(), index);
+    holder_monitor_.record_write(disk, index);
+  };
+  return disk;
+}
+
+void SimCluster::forget_disk(SimDisk& disk) {
+  disk.stop_workloads();
+  disk.close_clients("");
+  holder_monitor_.forget_disk(disk);
 }
 
 bool SimCluster::attach_disk(SimDisk& disk, size_t host, Duration timeout) {

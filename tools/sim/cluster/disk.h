@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/layers.h"
 #include "sim/cluster/workload.h"
 
 namespace flowdisk::sim {
@@ -48,11 +49,16 @@ class SimDisk {
 
   const std::string& get_name() const { return history_.record.info.name; }
   DiskId get_id() const { return id_; }
+  DiskId get_placement_seed() const { return ancestors.empty() ? id_ : ancestors.back().disk; }
   uint64_t get_size() const { return size_bytes_; }
   /// The checks use the rates in `record.info`. Update them after a policy change.
   DiskHistory& get_history() { return history_; }
+  const DiskHistory& get_history() const { return history_; }
   /// Returns the record up to now.
   const check::DiskRecord& get_record();
+
+  /// Of a clone, nearest first.
+  std::vector<DiskLayer> ancestors;
 
  private:
   bool transfer_range(check::RequestType type, ByteRange range, Duration timeout);

@@ -1,5 +1,7 @@
 #include "sim/cluster/disk_history.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 namespace flowdisk::sim {
@@ -24,11 +26,55 @@ void DiskHistory::complete_request(uint32_t index, check::Outcome outcome, ByteS
   check::Request& request = record.requests[index];
   request.outcome = outcome;
   request.completed = simulation_.get_elapsed();
-  stamper_.observe_sectors({reinterpret_cast<const uint8_t*>(data.data()), data.size()},
-                           request.offset, index, record.observations);
+  if (!on_read) {
+    observe_data(data, request.offset, index, record.observations);
+  } else if (!data.empty()) {
+    on_read(request.offset, data);
+  }
   if (outcome == check::Outcome::kSuccess && request.type == check::RequestType::kWrite &&
       on_write_acknowledged) {
     on_write_acknowledged(index);
+  }
+}
+
+void DiskHistory::observe_data(ByteSpan data, uint64_t offset, uint32_t index,
+                               std::deque<check::Observation>& observations) const {
+  Buffer stamped;
+  if (!initial_contents_.empty() && !data.empty()) {
+    stamped = Buffer::copy_from(data);
+    for (size_t start = 0; start < data.size(); start += kSectorBytes) {
+      if (std::memcmp(&data[start], initial_contents_.data() + offset + start, kSectorBytes) == 0) {
+        std::copy_n(stamped_initial_contents_.data() + offset + start, kSectorBytes,
+                    stamped.data() + start);
+      }
+    }
+    data = stamped.span();
+  }
+  stamper_.observe_sectors({reinterpret_cast<const uint8_t*>(data.data()), data.size()}, offset,
+                           index, observations);
+}
+
+void DiskHistory::set_initial_contents(Buffer contents, DiskId id) {
+  stamper_ = check::SectorStamper(kStampRunId, fmt::format("{}-{:x}", record.info.name, id));
+  initial_contents_ = std::move(contents);
+  stamped_initial_contents_ = Buffer::allocate_zeroed(initial_contents_.size());
+  const auto has_data = [&](uint64_t offset) {
+    return offset < initial_contents_.size() &&
+           decode_stamp_header(initial_contents_.data() + offset).has_value();
+  };
+  for (ByteRange range; range.end() < initial_contents_.size();
+       range = {range.end() + kSectorBytes}) {
+    while (has_data(range.end())) {
+      range.length += kSectorBytes;
+    }
+    if (range.length > 0) {
+      const uint32_t index = add_request(check::RequestType::kWrite, range);
+      check::Request& write = record.requests[index];
+      write.issued = write.completed = write.scheduled;
+      write.outcome = check::Outcome::kSuccess;
+      std::ranges::copy(create_write_data(index).span(),
+                        stamped_initial_contents_.data() + range.offset);
+    }
   }
 }
 

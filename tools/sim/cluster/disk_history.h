@@ -51,6 +51,11 @@ class DiskHistory {
   Buffer create_write_data(uint32_t index) const;
   /// `data` is the result of a successful read.
   void complete_request(uint32_t index, check::Outcome outcome, ByteSpan data = {});
+  /// Adds what the read `index` has returned at `offset` to `observations`.
+  void observe_data(ByteSpan data, uint64_t offset, uint32_t index,
+                    std::deque<check::Observation>& observations) const;
+  /// For a clone without requests. `id` separates its stamps from those of any disk of that name.
+  void set_initial_contents(Buffer contents, DiskId id);
   Measurement measure_period(check::Period period) const;
   uint64_t get_disk_key() const { return stamper_.get_disk_key(); }
 
@@ -60,10 +65,15 @@ class DiskHistory {
   bool mixes_zero_flags = false;
   /// Optional. Receives the index of each acknowledged write.
   Callback<void(uint32_t)> on_write_acknowledged;
+  /// Optional. Receives the offset and the data of each read, instead of `record`.
+  Callback<void(uint64_t, ByteSpan)> on_read;
 
  private:
   const Simulation& simulation_;
   check::SectorStamper stamper_;
+  /// Of a clone: its snapshot, and the same with the stamps of the writes that stand for it.
+  Buffer initial_contents_;
+  Buffer stamped_initial_contents_;
 };
 
 }  // namespace flowdisk::sim

@@ -26,17 +26,14 @@ bool may_be_zeroed(const check::DiskRecord& record, uint64_t offset, Duration is
   });
 }
 
-/// Returns the kind of the extent that the running `server` has at `location`.
+/// Returns the kind of the highest extent that the running `server` has at `location`.
 ExtentKind get_stored_kind(const ServerNode& server, DiskId disk,
                            const Striping::Location& location) {
   ExtentKind kind = ExtentKind::kZero;
-  const RangePin pin = server.inspect_range(create_key_range(location.group, disk, location.range));
-  server.get_role().get_store()->visit_extents(location.group, {disk, location.range.offset},
-                                               {disk, location.range.end()},
-                                               [&](const Extent& extent) {
-                                                 kind = extent.kind;
-                                                 return false;
-                                               });
+  const RangePin pin = server.inspect_range(
+      {location.group, {disk, location.range.offset}, {disk, location.range.end()}});
+  server.get_role().get_store()->visit_layers(pin.range,
+                                              [&](const Extent& extent) { kind = extent.kind; });
   return kind;
 }
 
@@ -122,14 +119,15 @@ void HolderMonitor::record_version(Version version, ByteSpan data) {
 
 void HolderMonitor::add_lost_marker(ServerId server, GroupId group, DiskId disk, ByteRange range,
                                     Version version) {
-  const auto disk_key = disk_keys_.find(disk);
-  if (disk_key == disk_keys_.end()) {
+  const auto written = disks_.find(disk);
+  if (written == disks_.end()) {
     return;
   }
-  const Striping striping(disk, group_count_, stripe_bytes_);
+  const uint64_t disk_key = written->second->get_history().get_disk_key();
+  const Striping striping(written->second->get_placement_seed(), group_count_, stripe_bytes_);
   for (uint64_t offset = range.offset; offset < range.end(); offset += kSectorBytes) {
     const auto entry =
-        sectors_.find({disk_key->second, striping.get_disk_offset(group, offset) / kSectorBytes});
+        sectors_.find({disk_key, striping.get_disk_offset(group, offset) / kSectorBytes});
     if (entry == sectors_.end()) {
       continue;
     }
@@ -149,7 +147,7 @@ void HolderMonitor::record_write(SimDisk& disk, uint32_t index) {
   const std::deque<check::Request>& requests = disk.get_history().record.requests;
   const check::Request& write = requests[index];
   const uint64_t disk_key = disk.get_history().get_disk_key();
-  disk_keys_[disk.get_id()] = disk_key;
+  disks_[disk.get_id()] = &disk;
   collect_lost_markers();
   const auto end = sectors_.lower_bound({disk_key, (write.offset + write.length) / kSectorBytes});
   for (auto entry = sectors_.lower_bound({disk_key, write.offset / kSectorBytes}); entry != end;
@@ -172,6 +170,10 @@ void HolderMonitor::record_write(SimDisk& disk, uint32_t index) {
   }
 }
 
+void HolderMonitor::forget_disk(const SimDisk& disk) {
+  absl::erase_if(sectors_, [&](const auto& entry) { return entry.second.disk == &disk; });
+}
+
 void HolderMonitor::check_map(const pb::ClusterMap& map) {
   group_count_ = map.groups_size();
   stripe_bytes_ = map.stripe_bytes();
@@ -189,7 +191,8 @@ void HolderMonitor::check_map(const pb::ClusterMap& map) {
       continue;
     }
     const uint64_t offset = key.second * kSectorBytes;
-    const Striping striping(sector.disk->get_id(), map.groups_size(), map.stripe_bytes());
+    const Striping striping(sector.disk->get_placement_seed(), map.groups_size(),
+                            map.stripe_bytes());
     const Striping::Location location = striping.locate_fragment({offset, kSectorBytes});
     const pb::Group& group = map.groups(static_cast<int>(location.group));
     if (group.revision() != map.epoch() || violations_.contains(location.group)) {

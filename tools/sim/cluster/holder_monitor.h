@@ -26,6 +26,7 @@ class HolderMonitor {
   void record_durable_page(ServerId server, ByteSpan page);
   /// Records the acknowledgement of the write `index` of `disk`.
   void record_write(SimDisk& disk, uint32_t index);
+  void forget_disk(const SimDisk& disk);
   /// Checks the groups that `map` has changed.
   void check_map(const pb::ClusterMap& map);
   /// For a fault after which the map takes an old image for a complete copy of `group`.
@@ -79,7 +80,7 @@ class HolderMonitor {
   absl::btree_map<std::pair<uint64_t, uint64_t>, Sector> sectors_;
   /// Of the commits that have become durable since `collect_lost_markers`.
   std::vector<std::pair<ServerId, store::CommitHeader>> new_commits_;
-  absl::btree_map<DiskId, uint64_t> disk_keys_;
+  absl::btree_map<DiskId, const SimDisk*> disks_;
   GroupId group_count_ = 0;
   uint64_t stripe_bytes_ = 0;
   absl::btree_map<GroupId, std::string> violations_;

@@ -1,41 +1,12 @@
 #include "sim/cluster/stored_data.h"
 
-#include "placement/striping.h"
 #include "sim/cluster/last_commit.h"
+#include "sim/cluster/stored_layers.h"
 #include "store/index/page_file.h"
 #include "store/index/run_node.h"
 
 namespace flowdisk::sim {
 namespace {
-
-bool read_copy(SimCluster& cluster, SimDisk& disk, const ServerNode& server, uint64_t disk_offset,
-               const Striping::Location& location) {
-  if (!server.is_serving()) {
-    return false;
-  }
-  Simulation& simulation = cluster.get_simulation();
-  const auto result = std::make_shared<std::optional<Result<Buffer>>>();
-  const RangePin pin =
-      server.inspect_range(create_key_range(location.group, disk.get_id(), location.range));
-  const_cast<BlockStore*>(server.get_role().get_store())
-      ->read(location.group, disk.get_id(), location.range,
-             [result](Result<Buffer> data) { *result = std::move(data); });
-  if (!simulation.run_until([&] { return result->has_value(); }) || !result->value()) {
-    return false;
-  }
-  const Buffer& data = *result->value();
-  DiskHistory& history = disk.get_history();
-  const uint32_t index =
-      history.add_request(check::RequestType::kRead, {disk_offset, location.range.length});
-  check::Request& request = history.record.requests[index];
-  request.issued = simulation.get_elapsed();
-  // No limit applies to this read.
-  request.length = 0;
-  history.complete_request(
-      index, check::Outcome::kSuccess,
-      (data.empty() ? Buffer::allocate_zeroed(location.range.length) : data).span());
-  return true;
-}
 
 std::optional<StoredSector> decode_stored_sector(const std::byte* sector, uint64_t device_offset) {
   const std::optional<StampHeader> header = decode_stamp_header(sector);
@@ -121,21 +92,13 @@ void corrupt_sector(SimDevice& device, const StoredSector& sector) {
 }
 
 uint64_t read_every_copy(SimCluster& cluster, SimDisk& disk) {
-  const PoolLayout& layout = cluster.get_options().layout;
-  const Striping striping(disk.get_id(), layout.group_count, layout.stripe_bytes);
-  uint64_t unreadable_count = 0;
-  for (uint64_t offset = 0; offset < disk.get_size();) {
-    const auto location = striping.locate_fragment({offset, disk.get_size() - offset});
-    for (ServerId server = 0; server < cluster.get_servers().size(); ++server) {
-      const pb::Member* member = find_member(cluster.get_map().groups(location.group), server);
-      if (member != nullptr && member->state() == pb::Member::COMPLETE &&
-          !read_copy(cluster, disk, cluster.get_server(server), offset, location)) {
-        ++unreadable_count;
-      }
-    }
-    offset += location.range.length;
-  }
-  return unreadable_count;
+  return visit_every_copy(cluster, disk, kMaxLayer, [&](uint64_t offset, ByteSpan data) {
+    DiskHistory& history = disk.get_history();
+    // No limit applies to a read without a length.
+    const uint32_t index = history.add_request(check::RequestType::kRead, {offset, 0});
+    history.record.requests[index].issued = cluster.get_simulation().get_elapsed();
+    history.complete_request(index, check::Outcome::kSuccess, data);
+  });
 }
 
 }  // namespace flowdisk::sim

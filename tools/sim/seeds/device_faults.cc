@@ -138,7 +138,7 @@ bool FaultInjector::is_pool_balanced() const {
          summarize_groups(cluster_.get_map()).moving_count == 0;
 }
 
-bool FaultInjector::roll_back_without_partner() {
+bool FaultInjector::roll_back_without_partner(absl::FunctionRef<void()> run_operations) {
   if (corrupted_server_ != nullptr || !cluster_.wait_until([this] { return is_pool_balanced(); })) {
     return false;
   }
@@ -156,12 +156,14 @@ bool FaultInjector::roll_back_without_partner() {
     return server.get_role().get_store()->get_fence(guest.get_disk().get_id());
   };
 
+  run_operations();
   submit_bursts(choose_duration(100us, 1s));
   const DeviceImage image = server.device.get_durable_image();
   const Duration image_time = cluster_.get_simulation().get_elapsed();
   do {
     submit_bursts(choose_duration(1ms, 500ms));
   } while (random_.generate_bool(0.5));
+  run_operations();
   std::vector<Session> sessions;
   std::ranges::transform(guests_, std::back_inserter(sessions), get_session);
   rollback_period_ = {std::max(image_time, get_recorded_time()),
@@ -175,9 +177,7 @@ bool FaultInjector::roll_back_without_partner() {
   spdlog::info("{} stays down", partner.get_name());
   partner.crash(CrashKind::kPowerLoss);
   // Further writes would replace the sectors that the image lacks.
-  for (const Guest& guest : guests_) {
-    guest.get_disk().stop_workloads();
-  }
+  std::ranges::for_each(guests_, &Guest::stop_workloads);
   // A late host replays its writes after the image has been promoted and copied.
   HostNode& late_host = random_.choose_element(guests_).get_host();
   late_host.set_paused(random_.generate_bool(0.4));
@@ -189,6 +189,7 @@ bool FaultInjector::roll_back_without_partner() {
   for (const Guest& guest : guests_) {
     guest.get_disk().read_range({0, guest.get_disk().get_size()}, 1s);
   }
+  run_operations();
   if (random_.generate_bool(0.5)) {
     std::ranges::for_each(guests_, &Guest::start_workload);
   }

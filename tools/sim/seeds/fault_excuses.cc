@@ -59,7 +59,7 @@ bool FaultExcuses::is_replay_log_lost(SimDisk& disk, const Request& write,
 
 bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t offset) const {
   const PoolLayout& layout = cluster_.get_options().layout;
-  const GroupId group = Striping(disk.get_id(), layout.group_count, layout.stripe_bytes)
+  const GroupId group = Striping(disk.get_placement_seed(), layout.group_count, layout.stripe_bytes)
                             .locate_fragment({offset, kSectorBytes})
                             .group;
   const check::DiskRecord& record = disk.get_record();
@@ -77,6 +77,15 @@ bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t o
            !has_mutation_between(record, offset, rollback.restore_time, read) &&
            (end == rollback.end_times.end() || read.issued < end->second);
   });
+}
+
+bool FaultExcuses::is_snapshot_rolled_back(const SimSnapshot& snapshot, uint64_t offset) const {
+  Request read{.issued = snapshot.issue_time, .completed = snapshot.completion_time};
+  for (const Request& request : snapshot.disk->get_record().requests) {
+    read.owner =
+        request.issued <= read.completed ? std::max(read.owner, request.owner) : read.owner;
+  }
+  return is_rolled_back(*snapshot.disk, read, offset);
 }
 
 void FaultExcuses::remove_rolled_back_observations(SimDisk& disk) const {

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "sim/cluster/cluster.h"
+#include "sim/cluster/snapshot_model.h"
 
 namespace flowdisk::sim {
 
@@ -24,6 +24,8 @@ class FaultExcuses {
   /// Removes from the history the sectors that reads returned while a rollback left them stale,
   /// and no host could replay their writes.
   void remove_rolled_back_observations(SimDisk& disk) const;
+  /// Returns true if that would remove a read of the disk during the creation of `snapshot`.
+  bool is_snapshot_rolled_back(const SimSnapshot& snapshot, uint64_t offset) const;
 
   /// Allows `node` to end up to `max_count` processes with an error that contains one of `texts`.
   /// Returns a task that ends the allowance.

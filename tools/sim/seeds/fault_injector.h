@@ -32,7 +32,18 @@ class FaultInjector {
   void heal_faults();
   /// Follows `heal_faults`. The pool loses its power, one server starts from a recent image, and a
   /// partner starts once it has been evicted. Returns false if the pool cannot bear that.
-  bool roll_back_without_partner();
+  /// `run_operations` runs before the image is taken, before the power loss, and while the partner
+  /// is down.
+  bool roll_back_without_partner(absl::FunctionRef<void()> run_operations);
+  /// Follows `heal_faults`. One member of a group leaves, and returns after the others have failed
+  /// for good. They are abandoned, unless the manager refuses. `run_operations` runs before and
+  /// during its absence. Returns false if the pool cannot bear that.
+  bool accept_loss(absl::FunctionRef<void()> run_operations);
+  /// Soon crashes a host whose latest writes have reached only one server.
+  void interrupt_writes() {
+    counters_[Counter::kPartialWrite] +=
+        !is_verifying_image_ && crash_after_partial_writes() ? 1 : 0;
+  }
   /// Follows `heal_faults`. A server goes on leave, and returns with an old image or an empty
   /// device while a partner is down. Returns false if it has not done so.
   bool roll_back_during_leave();

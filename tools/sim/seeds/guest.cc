@@ -69,11 +69,15 @@ void Guest::reboot() {
   start_workload();
 }
 
-void Guest::move_to_other_host(Duration timeout) {
+void Guest::start_move() {
   if (!std::exchange(is_moving_, true)) {
     submit_burst();
     host_index_ = choose_other_host();
   }
+}
+
+void Guest::move_to_other_host(Duration timeout) {
+  start_move();
   spdlog::info("attaching {} to host-{}", disk_.get_name(), host_index_);
   if (cluster_.attach_disk(disk_, host_index_, timeout)) {
     is_moving_ = false;

@@ -18,6 +18,8 @@ class Guest {
   void move_to_other_host(Duration timeout);
   /// Must follow `SimDisk::stop_workloads`, before the next burst.
   void start_workload() { workload_ = &disk_.start_workload(workload_options_); }
+  /// Chooses the host of the next `move_to_other_host`. The VM does not reboot until then.
+  void start_move();
   void request_move() { is_move_requested_ = true; }
   /// Starts a live migration to another host, or runs or retries its next step.
   void advance_migration(Duration timeout);

@@ -16,6 +16,7 @@
 #include "sim/cluster/slow_index_store.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
+#include "sim/seeds/snapshot_operator.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -101,9 +102,13 @@ class SeedRun {
       : random_(seed),
         cluster_(choose_index(choose_cluster(random_, seed), seed)),
         has_leaves_(has_leaves(seed)),
-        has_migrations_(seed >= kFirstMigrationSeed && (seed < kFirstIndexSeed || seed % 4 >= 2)) {
+        has_migrations_(seed >= kFirstMigrationSeed &&
+                        ((seed < kFirstIndexSeed && !has_snapshots(seed)) || seed % 4 >= 2)) {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
       guests_.emplace_back(cluster_, random_.generate());
+    }
+    if (has_snapshots(seed)) {
+      snapshots_.emplace(cluster_, guests_, result_.counters, random_.generate());
     }
   }
 
@@ -116,8 +121,15 @@ class SeedRun {
     }
     const bool is_single_fault = filler_ == nullptr && random_.generate_bool(0.15);
     const bool is_catch_up = filler_ == nullptr && !is_single_fault && random_.generate_bool(0.15);
+    for (int count = 0; snapshots_ && count < 3; ++count) {
+      cluster_.run_for(200ms);
+      run_snapshot_operations();
+    }
     injector_.emplace(cluster_, guests_, result_.counters, is_single_fault || is_catch_up,
                       has_leaves_);
+    if (snapshots_) {
+      snapshots_->set_excuses(injector_->get_excuses());
+    }
     cluster_.on_map_change = [&](const pb::ClusterMap& previous) {
       count_map_change(previous);
       injector_->handle_map_change(previous);
@@ -125,7 +137,8 @@ class SeedRun {
     if (is_catch_up) {
       check_availability_during_catch_up();
     } else {
-      administer_cluster(has_migrations_ && !is_single_fault && filler_ == nullptr);
+      administer_cluster(has_migrations_ && !is_single_fault && filler_ == nullptr,
+                         is_single_fault);
     }
     if (is_single_fault) {
       check_availability();
@@ -136,7 +149,11 @@ class SeedRun {
     }
     check_safety();
     if (filler_ == nullptr && result_.violations.empty() && random_.generate_bool(0.2) &&
-        injector_->roll_back_without_partner()) {
+        injector_->roll_back_without_partner([this] {
+          if (snapshots_ && random_.generate_bool(0.6)) {
+            run_snapshot_operations();
+          }
+        })) {
       ++result_.counters[Counter::kRollbackRuns];
       if (check_progress()) {
         check_final_contents();
@@ -154,11 +171,11 @@ class SeedRun {
         check_safety();
       }
     }
-    for (const Guest& guest : guests_) {
-      check_replies(guest.get_disk().get_record());
+    for (const auto& disk : cluster_.get_disks()) {
+      check_replies(*disk);
     }
-    if (filler_ != nullptr) {
-      check_replies(filler_->get_record());
+    if (snapshots_ && result_.violations.empty()) {
+      finish_snapshots();
     }
     check_fatal_errors();
     cluster_.on_map_change = nullptr;
@@ -175,6 +192,36 @@ class SeedRun {
     return condition;
   }
 
+  void run_snapshot_operations(FaultInjector* injector = nullptr) {
+    if (snapshots_) {
+      snapshots_->run_operations(injector);
+    }
+  }
+
+  void finish_snapshots() {
+    if (filler_ != nullptr || injector_->get_excuses().has_rollback() ||
+        random_.generate_bool(0.75) ||
+        !injector_->accept_loss([this] { run_snapshot_operations(); })) {
+      snapshots_->check_deletion();
+      return check_safety();
+    }
+    snapshots_->stop_workloads();
+    expect(cluster_.stop_workloads(), "requests were still pending after an accepted loss");
+    if (!expect(cluster_.wait_until_replicated(kReplicationTimeout),
+                "a group did not return to two complete members after an accepted loss")) {
+      return;
+    }
+    std::vector<GroupId> lost_groups;
+    for (int group = 0; group < cluster_.get_map().groups_size(); ++group) {
+      if (cluster_.get_map().groups(group).has_accepted_loss()) {
+        lost_groups.push_back(group);
+      }
+    }
+    result_.counters[Counter::kLostGroups] += lost_groups.size();
+    snapshots_->check_accepted_loss(lost_groups);
+    std::ranges::copy(snapshots_->take_violations(), std::back_inserter(result_.violations));
+  }
+
   void fill_pool() {
     filler_ = &cluster_.add_disk(
         {.name = "filler", .size_bytes = kDeviceBytes * cluster_.get_servers().size()});
@@ -189,7 +236,7 @@ class SeedRun {
   }
 
   /// Runs the fault period, with administrative operations at random times.
-  void administer_cluster(bool has_migrations) {
+  void administer_cluster(bool has_migrations, bool is_single_fault) {
     Simulation& simulation = cluster_.get_simulation();
     const Time end_time = simulation.now() + kFaultPeriod;
     const double attach_probability = random_.generate_bool(0.6) ? 0.25 : 0;
@@ -197,6 +244,7 @@ class SeedRun {
     Counters& counters = result_.counters;
     while (simulation.now() < end_time) {
       cluster_.run_for(random_.generate_duration({0s, 2s}));
+      run_snapshot_operations(is_single_fault ? nullptr : &*injector_);
       const auto urgent = std::ranges::find_if(guests_, &Guest::should_move);
       Guest& guest = urgent != guests_.end() ? *urgent : random_.choose_element(guests_);
       if (guest.is_migrating() ||
@@ -259,7 +307,11 @@ class SeedRun {
   void check_availability_during_catch_up() {
     ++result_.counters[Counter::kCatchUpRuns];
     injector_->fail_servers_in_turn();
-    cluster_.run_for(kProgressTimeout + 1s);
+    const Time end_time = cluster_.get_simulation().now() + kProgressTimeout + 1s;
+    while (cluster_.get_simulation().now() < end_time) {
+      run_snapshot_operations();
+      cluster_.run_for(1s);
+    }
     for (const Guest& guest : guests_) {
       // A disk whose other requests complete would hide one sector that waits.
       SimDisk& disk = guest.get_disk();
@@ -279,6 +331,9 @@ class SeedRun {
     const Duration heal_time = cluster_.get_simulation().get_elapsed();
     for (Guest& guest : guests_) {
       guest.stop_workloads();
+    }
+    if (snapshots_) {
+      snapshots_->stop_workloads();
     }
     Duration rejoin_time = heal_time;
     if (filler_ != nullptr) {
@@ -343,28 +398,38 @@ class SeedRun {
       disk.write_range({0, kUnitBytes});
       expect(disk.get_client().is_idle(), "a request to the healed pool got no reply");
     }
+    if (snapshots_) {
+      snapshots_->check_final_contents();
+    }
   }
 
   void check_safety() {
     const FaultExcuses& excuses = injector_->get_excuses();
     if (excuses.has_rollback() && !cluster_.list_safety_violations().empty()) {
       result_.counters[Counter::kStaleImageRuns] = 1;
-      for (const Guest& guest : guests_) {
-        excuses.remove_rolled_back_observations(guest.get_disk());
+      for (const auto& disk : cluster_.get_disks()) {
+        if (disk.get() != filler_) {
+          excuses.remove_rolled_back_observations(*disk);
+        }
       }
+    }
+    if (snapshots_) {
+      std::ranges::copy(snapshots_->take_violations(), std::back_inserter(result_.violations));
     }
     std::ranges::copy(cluster_.list_safety_violations(), std::back_inserter(result_.violations));
     std::ranges::copy(injector_->get_violations(), std::back_inserter(result_.violations));
   }
 
-  void check_replies(const check::DiskRecord& record) {
+  void check_replies(SimDisk& disk) {
+    const check::DiskRecord& record = disk.get_record();
     result_.counters[Counter::kRequests] += record.requests.size();
     for (const check::Request& request : record.requests) {
       if (request.outcome != check::Outcome::kError || request.is_deposed) {
         continue;
       }
       if (request.error_number == ENOSPC && filler_ != nullptr &&
-          !check::is_overwrite(record, request)) {
+          (!check::is_overwrite(record, request) ||
+           (snapshots_ && snapshots_->has_snapshot(disk)))) {
         ++result_.counters[Counter::kNoSpaceErrors];
       } else {
         expect(false, fmt::format("{}: the request {}+{} failed with errno {} at {:.6f}",
@@ -396,6 +461,7 @@ class SeedRun {
   SimDisk* filler_ = nullptr;
   SeedResult result_;
   std::optional<FaultInjector> injector_;
+  std::optional<SnapshotOperator> snapshots_;
 };
 
 }  // namespace

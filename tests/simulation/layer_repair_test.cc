@@ -1,0 +1,342 @@
+// Layers beside the mechanisms that take a hole for zeros, or a missing extent for a lost write:
+// rollback repair, write replay, the tombstone sweep and accepted losses. See
+// journal/snapshot-port-servers.md.
+#include <gmock/gmock.h>
+
+#include "sim/cluster/snapshot_model.h"
+#include "sim/cluster/stored_data.h"
+#include "sim/cluster/stored_layers.h"
+#include "simulation/single_group_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr ByteRange kWholeDisk{0, kMiB};
+constexpr const char* kRollbackProblem = "has lacked acknowledged writes";
+
+constexpr ByteRange get_block(uint64_t index) { return {index * kUnitBytes, kUnitBytes}; }
+
+/// The whole disk is written.
+class LayerRepair : public testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.get_network().heal_all();
+    ASSERT_TRUE(disk->write_range(kWholeDisk));
+    cluster.run_for(3s);
+  }
+
+  SimSnapshot& take_snapshot() {
+    SimSnapshot& snapshot = model.take_snapshot(*disk);
+    EXPECT_TRUE(snapshot.is_created());
+    return snapshot;
+  }
+
+  void delete_snapshot(const SimSnapshot& snapshot) {
+    EXPECT_EQ(cluster.call_api("DELETE", "/v1/snapshots/" + snapshot.name).status, 200);
+    cluster.run_for(3s);
+  }
+
+  bool trim_range(ByteRange range) {
+    return disk->get_client().execute_request(check::RequestType::kTrim, range);
+  }
+
+  void save_image() {
+    cluster.run_for(2s);
+    image = cluster.get_server(1).device.get_durable_image();
+    // Until the partner returns, the map does not name the only copy.
+    cluster.get_holder_monitor().excuse_group(0);
+  }
+
+  /// Cuts the power of all servers. Server 1 starts from `image`, and server 0 stays down.
+  void roll_back_without_partner() {
+    cluster.crash_all_servers();
+    cluster.get_server(1).device.restore_image(image);
+    for (const ServerId index : {1, 2, 3}) {
+      cluster.get_server(index).start();
+    }
+    cluster.wait_until_up(0, false);
+    cluster.run_for(5s);
+  }
+
+  /// The host loses its replay log.
+  void reboot_host() {
+    cluster.get_host(0).crash(CrashKind::kPowerLoss);
+    cluster.get_host(0).start();
+  }
+
+  /// Server 0 restarts without a partner that could verify it.
+  void set_needs_tombstones() {
+    cluster.crash_all_servers();
+    cluster.get_server(0).start();
+    cluster.get_server(3).start();
+    cluster.run_for(15s);
+    ASSERT_TRUE(cluster.get_map().groups(0).needs_tombstones());
+  }
+
+  void return_home_server(ServerId server) {
+    cluster.get_server(server).start();
+    ASSERT_TRUE(cluster.wait_until([&] {
+      return cluster.is_fully_replicated() &&
+             find_member(cluster.get_map().groups(0), server) != nullptr;
+    }));
+    cluster.run_for(3s);
+  }
+
+  std::string get_status() { return cluster.call_api("GET", "/v1/status").body.dump(); }
+
+  void expect_intact_disk() {
+    EXPECT_TRUE(disk->read_range(kWholeDisk));
+    EXPECT_EQ(read_every_copy(cluster, *disk), 0);
+    EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+    EXPECT_THAT(model.list_violations(), IsEmpty());
+  }
+
+  void expect_no_garbage() {
+    EXPECT_EQ(describe_garbage(cluster, disk->get_id(), {kMaxLayer}), "");
+  }
+
+  SingleGroupCluster cluster{kWholeDisk.length};
+  SimDisk* disk = &cluster.disk;
+  SnapshotModel model{cluster};
+  DeviceImage image;
+};
+
+/// The data lies beneath the layer that `disk` writes to: in an ancestor if the parameter is true.
+class LayerAboveData : public LayerRepair, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    LayerRepair::SetUp();
+    SimSnapshot& snapshot = take_snapshot();
+    ASSERT_EQ(model.read_every_copy(snapshot), 0);
+    if (GetParam()) {
+      disk = model.create_clone(snapshot);
+      ASSERT_TRUE(disk != nullptr && cluster.attach_disk(*disk, 0));
+      ASSERT_TRUE(disk->read_range(get_block(0)));
+    }
+  }
+};
+
+TEST_P(LayerAboveData, ReplayRestoresATrimThatLeftAHoleAndReportsIt) {
+  save_image();
+  ASSERT_TRUE(trim_range(get_block(1)));
+  roll_back_without_partner();
+  EXPECT_THAT(get_status(), HasSubstr(kRollbackProblem));
+  expect_intact_disk();
+}
+
+TEST_P(LayerAboveData, PartnerRestoresATrimThatLeftAHole) {
+  save_image();
+  // The second write's watermark confirms the trim.
+  ASSERT_TRUE(trim_range(get_block(1)) && trim_range(get_block(3)));
+  cluster.crash_all_servers();
+  reboot_host();
+  roll_back_without_partner();
+  return_home_server(0);
+  ASSERT_TRUE(trim_range(get_block(3)));
+  EXPECT_THAT(get_status(), HasSubstr(kRollbackProblem));
+  expect_intact_disk();
+}
+
+TEST_P(LayerAboveData, TombstoneOverZerosIsNoRollback) {
+  ASSERT_TRUE(trim_range(get_block(1)));
+  take_snapshot();
+  // A backfilling member stores the tombstone that a complete one omits.
+  cluster.crash_and_evict(1);
+  SingleGroupCluster::drop_fetch_replies(cluster.get_server(1));
+  ASSERT_TRUE(disk->write_range(get_block(2)));
+  cluster.get_server(1).start();
+  cluster.wait_until_up(1);
+  ASSERT_TRUE(trim_range(get_block(1)) && disk->write_range(get_block(3)));
+  cluster.run_for(2s);
+  cluster.get_server(1).frame_filter = nullptr;
+  set_needs_tombstones();
+  ASSERT_TRUE(cluster.attach_disk(*disk, 1));
+  return_home_server(1);
+  EXPECT_THAT(get_status(), Not(HasSubstr(kRollbackProblem)));
+  expect_intact_disk();
+}
+
+// The substitute learns a clone's ancestors from the fences, and sweeps after its promotion.
+TEST_P(LayerAboveData, SweepKeepsTheDataBetweenTombstones) {
+  for (uint64_t index = 0; index < 64; index += 2) {
+    ASSERT_TRUE(trim_range(get_block(index)));
+  }
+  cluster.run_for(2s);
+  cluster.get_host(0).set_paused(true);
+  cluster.crash_and_evict(2);
+  cluster.get_server(2).device.wipe();
+  cluster.get_server(2).start();
+  cluster.wait_until_up(2);
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.run_for(5s);
+  cluster.get_host(0).set_paused(false);
+  expect_intact_disk();
+}
+
+TEST_P(LayerAboveData, ExcessTombstonesMergeOnlyWithoutGaps) {
+  cluster.get_server(0).config.get_store_limits = [] {
+    return StoreLimits{.memory_bytes = 256 * kKiB};
+  };
+  set_needs_tombstones();
+  for (uint64_t offset = 0; offset < kWholeDisk.end() / 2; offset += 2 * kSectorBytes) {
+    ASSERT_TRUE(trim_range({offset, kSectorBytes}));
+  }
+  cluster.run_for(3s);
+  const SpaceUsage usage = cluster.get_server(0).get_role().get_store()->get_space_usage();
+  ASSERT_GT(usage.tombstone_bytes, usage.capacity_bytes / 100);
+  expect_intact_disk();
+}
+
+INSTANTIATE_TEST_SUITE_P(IsClone, LayerAboveData, testing::Bool());
+
+TEST_F(LayerRepair, CollectedExtentIsNoRollbackToAReturningPartner) {
+  const SimSnapshot& snapshot = take_snapshot();
+  cluster.crash_and_evict(1);
+  // The next session supersedes the writes that server 1 keeps.
+  ASSERT_TRUE(cluster.attach_disk(*disk, 1));
+  ASSERT_TRUE(disk->write_range(get_block(1)) && trim_range(get_block(2)));
+  delete_snapshot(snapshot);
+  set_needs_tombstones();
+  return_home_server(1);
+  EXPECT_THAT(get_status(), Not(HasSubstr(kRollbackProblem)));
+  expect_no_garbage();
+  expect_intact_disk();
+}
+
+TEST_F(LayerRepair, CollectedExtentIsNoRollbackToAReplay) {
+  // No record of server 1 covers this write, so the host keeps it in its log.
+  cluster.block_backfill(2);
+  ASSERT_TRUE(disk->write_range(get_block(1)));
+  cluster.crash_and_evict(1);
+  const SimSnapshot& snapshot = take_snapshot();
+  ASSERT_TRUE(disk->write_range(get_block(1)));
+  delete_snapshot(snapshot);
+  size_t replay_count = 0;
+  SingleGroupCluster::delay_messages(cluster.get_server(0), [&](const Message& message) {
+    replay_count += std::ranges::count(message.client.open_request().replay().writes(),
+                                       get_block(1).offset, &pb::WriteReplay::Write::offset);
+    return false;
+  });
+  cluster.get_host(0).restart();
+  cluster.run_for(5s);
+  cluster.get_server(2).frame_filter = nullptr;
+  return_home_server(1);
+  cluster.get_server(0).frame_filter = nullptr;
+  ASSERT_GT(replay_count, 0);
+  EXPECT_THAT(get_status(), Not(HasSubstr(kRollbackProblem)));
+  expect_no_garbage();
+  expect_intact_disk();
+}
+
+TEST_F(LayerRepair, PartnerRestoresAVisibleWriteOfAReleasedLayer) {
+  save_image();
+  ASSERT_TRUE(disk->write_range(get_block(1)) && disk->write_range(get_block(3)));
+  cluster.crash_all_servers();
+  reboot_host();
+  roll_back_without_partner();
+  ASSERT_TRUE(disk->write_range(get_block(3)));
+  delete_snapshot(take_snapshot());
+  return_home_server(0);
+  EXPECT_THAT(get_status(), HasSubstr(kRollbackProblem));
+  expect_intact_disk();
+}
+
+// A reader on another host has no replay log, so no image may pass for one with the seal.
+TEST_F(LayerRepair, ReaderNeverGetsAnImageFromBeforeTheSeal) {
+  save_image();
+  ASSERT_TRUE(disk->write_range(get_block(1)));
+  SimSnapshot& snapshot = take_snapshot();
+  cluster.get_host(0).crash(CrashKind::kPowerLoss);
+  roll_back_without_partner();
+  SimDisk* reader = model.attach_snapshot(snapshot, 1);
+  ASSERT_NE(reader, nullptr);
+  EXPECT_FALSE(reader->read_range(get_block(1), 5s));
+  return_home_server(0);
+  EXPECT_TRUE(reader->read_range(kWholeDisk));
+  EXPECT_THAT(model.list_violations(), IsEmpty());
+}
+
+TEST_F(LayerRepair, EvictedServerCollectsNothingBeneathItsUnacknowledgedWrite) {
+  const SimSnapshot& first = take_snapshot();
+  cluster.leave_write_in_doubt(1);
+  cluster.get_server(0).frame_filter = nullptr;
+  // It keeps its old map, and follows the revocations.
+  ServerNode& evicted = cluster.get_server(1);
+  evicted.set_paused(true);
+  cluster.wait_until_up(1, false);
+  cluster.move_disk();
+  ASSERT_TRUE(disk->read_range(get_block(0)));
+  take_snapshot();
+  delete_snapshot(first);
+  cluster.isolate_machines({"server-1"});
+  cluster.get_network().heal_all();
+  evicted.set_paused(false);
+  return_home_server(1);
+  expect_intact_disk();
+}
+
+TEST_F(LayerRepair, AcceptedLossKeepsAnEarlierSnapshotAndSealsALaterOne) {
+  SimSnapshot& earlier = take_snapshot();
+  ASSERT_EQ(model.read_every_copy(earlier), 0);
+  cluster.block_backfill(2);
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(disk->write_range(get_block(1)));
+  SimSnapshot& later = take_snapshot();
+  cluster.get_server(0).crash();
+  cluster.get_server(2).crash();
+  reboot_host();
+  cluster.get_server(1).start();
+  cluster.run_for(5s);
+  for (const char* name : {"server-0", "server-2"}) {
+    const std::string target = fmt::format("/v1/servers/{}/abandon", name);
+    ASSERT_EQ(cluster.call_api("POST", target, {{"accept_data_loss", true}}).status, 200);
+  }
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  // The remaining copy has missed the later seal. No write may go beneath it.
+  ASSERT_EQ(model.read_every_copy(later), 0);
+  ASSERT_TRUE(disk->write_range(kWholeDisk) && trim_range(get_block(5)));
+  EXPECT_EQ(model.read_every_copy(earlier) + model.read_every_copy(later), 0);
+  EXPECT_EQ(model.describe_mismatch([](const SimSnapshot&, uint64_t) { return false; }),
+            std::nullopt);
+}
+
+TEST_F(LayerRepair, RebuildCopiesPagesThatEndInsideTheExtentsOfOtherLayers) {
+  std::vector<SimSnapshot*> snapshots;
+  for (uint64_t layer = 0; layer < 4; ++layer) {
+    snapshots.push_back(&take_snapshot());
+    ASSERT_EQ(model.read_every_copy(*snapshots.back()), 0);
+    for (uint64_t offset = layer * kSectorBytes; offset < kWholeDisk.end() - kUnitBytes;
+         offset += (layer + 3) * kSectorBytes) {
+      ASSERT_TRUE(disk->write_range({offset, (layer + 1) * kSectorBytes}));
+    }
+  }
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  for (SimSnapshot* snapshot : snapshots) {
+    EXPECT_EQ(model.read_every_copy(*snapshot), 0);
+  }
+  expect_intact_disk();
+}
+
+TEST_F(LayerRepair, ScrubRepairsEveryLayer) {
+  take_snapshot();
+  ASSERT_TRUE(disk->write_range(get_block(0)));
+  SimSnapshot& snapshot = take_snapshot();
+  cluster.run_for(2s);
+  ServerNode& server = cluster.get_server(1);
+  server.crash();
+  corrupt_sector(server.device, list_stored_sectors(server.device).back());
+  server.config.scrub_period = 5s;
+  return_home_server(1);
+  cluster.run_for(20s);
+  EXPECT_EQ(model.read_every_copy(snapshot), 0);
+  expect_intact_disk();
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

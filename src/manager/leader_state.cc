@@ -106,6 +106,7 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
     add_rollback_events(*this, peer.name, message.server_report());
     pool.handle_report(peer.name, message.server_report());
     purger.handle_report(message.server_report());
+    abandoned_layers.handle_report(message.server_report());
   } else if (peer.role == Role::kServer && message.has_access_report()) {
     access.handle_report(peer.name, message.access_report());
     reconciler.handle_access_report(message.access_report());

@@ -21,6 +21,7 @@
 #include "manager/rates/flow_table.h"
 #include "manager/rates/grant_loop.h"
 #include "manager/rates/share_balancer.h"
+#include "manager/snapshots/abandoned_layer_sealer.h"
 #include "manager/snapshots/layer_collector.h"
 #include "manager/snapshots/snapshot_creator.h"
 #include "manager/snapshots/space_survey.h"
@@ -70,6 +71,7 @@ struct LeaderState {
   RevocationFeed revocation_feed{loop, *config.revocations, peers};
   DiskPurger purger{*this};
   SnapshotCreator snapshots{*this};
+  AbandonedLayerSealer abandoned_layers{*this};
   LayerCollector layer_collector{*this};
   SpaceSurvey space_survey{loop, peers, pool};
   CertificateMonitor certificates{*this};

@@ -225,6 +225,21 @@ TEST_F(Layers, NextOwnerLearnsTheLayerOfAWriteFromServersThatReplacedItsMembers)
   ASSERT_TRUE(disk.read_range(kWholeDisk));
 }
 
+TEST_F(Layers, FailedSnapshotKeepsNoOverwrittenData) {
+  // The attempt raises the top layer, and ends with the leader.
+  cluster.get_host(0).frame_filter = [](const Identity& peer, const Frame&) {
+    return peer.role == Role::kServer ? Duration(100ms) : kDeliverFrame;
+  };
+  const SimSnapshot& snapshot = *model.take_snapshots({&disk}, 50ms).front();
+  cluster.find_leader()->restart();
+  cluster.get_host(0).frame_filter = nullptr;
+  ASSERT_TRUE(disk.write_range(kWholeDisk));
+  EXPECT_EQ(count_stored_blocks(0), 2 * 32);
+  cluster.run_for(15s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/snapshots/" + snapshot.name).status, 404);
+  EXPECT_EQ(count_stored_blocks(0), 32);
+}
+
 class LayersInDoubt : public Layers, public testing::WithParamInterface<ServerId> {
  protected:
   /// Only the server of the parameter receives the request.
@@ -235,7 +250,9 @@ class LayersInDoubt : public Layers, public testing::WithParamInterface<ServerId
   }
 
   /// A write waits for the overlapping ones of its own connection.
-  void open_second_connection() { disk.connect_client("host-0", disk.get_client().get_socket_path()); }
+  void open_second_connection() {
+    disk.connect_client("host-0", disk.get_client().get_socket_path());
+  }
 
   /// The layer changes, and the snapshot waits for the partial request.
   void start_snapshot() { EXPECT_FALSE(model.take_snapshots({&disk}, 50ms).front()->is_created()); }

@@ -18,7 +18,7 @@ Result<> SnapshotAdmission::add_snapshot(const pb::DiskRecord& disk, const std::
     return make_error(ErrorCode::kConflict, "snapshot {} already exists",
                       quote_text(disk.name() + "@" + name));
   }
-  if (index.count_snapshots(get_lineage(disk)) >= kMaxDiskSnapshotCount) {
+  if (!name.empty() && index.count_snapshots(get_lineage(disk)) >= kMaxDiskSnapshotCount) {
     return make_error(ErrorCode::kConflict, "disk {} has its maximum of {} snapshots",
                       quote_text(disk.name()), kMaxDiskSnapshotCount);
   }
@@ -34,7 +34,7 @@ Result<> SnapshotAdmission::add_snapshot(const pb::DiskRecord& disk, const std::
                       quote_text(disk.name()), quote_text(disk.host()),
                       quote_text(disk.standby_host()));
   }
-  ++added_count_;
+  added_count_ += name.empty() ? 0 : 1;
   return {};
 }
 

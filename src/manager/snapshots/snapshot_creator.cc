@@ -322,6 +322,10 @@ Result<> SnapshotCreator::plan_snapshots(Creation& creation, CatalogChange& chan
       disk.set_sealed_attach_epoch(entry.sealer_attach_epoch);
     }
     disk.mutable_layers()->set_sealed_layer(layer + 1);
+    if (entry.name.name.empty()) {
+      change.put_layers(std::move(disk));
+      continue;
+    }
     pb::SnapshotRecord snapshot = make_snapshot(disk, layer);
     snapshot.set_name(entry.name.name);
     snapshot.set_time_ms(state_.loop.get_wall_time().time_since_epoch() / 1ms);

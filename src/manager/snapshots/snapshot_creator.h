@@ -13,6 +13,7 @@ struct LeaderState;
 
 struct SnapshotName {
   std::string disk;
+  /// Empty seals the disk's layers without a snapshot.
   std::string name;
 
   std::string format() const { return disk + "@" + name; }
@@ -29,6 +30,7 @@ class SnapshotCreator {
   /// Takes all of `names`, which are of different disks, or none. The caller bounds the operations.
   void create_snapshots(std::vector<SnapshotName> names, std::string client_name,
                         DoneCallback on_done);
+  bool is_locked(DiskId disk) const { return locked_disks_.contains(disk); }
   void handle_reply(const Identity& peer, const pb::FreezeReply& reply);
   void handle_disconnected(const Identity& peer);
 

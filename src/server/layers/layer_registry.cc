@@ -21,6 +21,7 @@ LayerRegistry::LayerRegistry(BlockStore& store) : store_(store) {
   store.visit_disk_labels([this](DiskId disk, std::string_view label) {
     if (pb::LayerState state; state.ParseFromArray(label.data(), static_cast<int>(label.size()))) {
       merge_layer_state(states_[disk], state);
+      update_unsealed_disks(disk);
     } else {
       spdlog::error("ignoring the malformed label of disk {:x}", disk);
     }
@@ -52,6 +53,26 @@ DiskId LayerRegistry::get_placement_seed(DiskId disk) const {
   return flowdisk::get_placement_seed(disk, create_view(disk));
 }
 
+void LayerRegistry::update_unsealed_disks(DiskId disk) {
+  const pb::LayerState& state = get_state(disk);
+  if (state.top_layer() > state.table().sealed_layer() && !is_released(state.table(), kMaxLayer)) {
+    unsealed_disks_.insert(disk);
+  } else {
+    unsealed_disks_.erase(disk);
+  }
+}
+
+std::vector<DiskLayer> LayerRegistry::take_unsealed_layers(size_t max_count) {
+  std::vector<DiskLayer> layers(std::min(max_count, unsealed_disks_.size()));
+  for (DiskLayer& layer : layers) {
+    const auto next = unsealed_disks_.upper_bound(last_unsealed_disk_);
+    last_unsealed_disk_ = *(next != unsealed_disks_.end() ? next : unsealed_disks_.begin());
+    layer = {last_unsealed_disk_,
+             static_cast<LayerId>(get_state(last_unsealed_disk_).top_layer() - 1)};
+  }
+  return layers;
+}
+
 void LayerRegistry::merge_state(DiskId disk, const pb::LayerState& state) {
   merge_unsaved_state(disk, state);
   save_state(disk);
@@ -64,6 +85,7 @@ void LayerRegistry::merge_unsaved_state(DiskId disk, const pb::LayerState& state
   pb::LayerState& merged = states_[disk];
   const pb::LayerState previous = merged;
   merge_layer_state(merged, state);
+  update_unsealed_disks(disk);
   if (merged.SerializeAsString() != previous.SerializeAsString()) {
     unsaved_disks_.insert(disk);
   }
@@ -107,6 +129,7 @@ bool LayerRegistry::save_states() {
 
 void LayerRegistry::drop_disk(DiskId disk) {
   states_.erase(disk);
+  unsealed_disks_.erase(disk);
   unsaved_disks_.erase(disk);
   truncated_disks_.erase(disk);
 }

@@ -38,6 +38,10 @@ class LayerRegistry {
     return get_layer(range) > 0 || !get_state(disk).ancestors().empty();
   }
 
+  /// Returns up to `max_count` of the layers beneath a top layer that the manager has not sealed.
+  /// Consecutive calls take turns among their disks.
+  std::vector<DiskLayer> take_unsealed_layers(size_t max_count);
+
   /// Also saves the state, if the disk has a fence.
   void merge_state(DiskId disk, const pb::LayerState& state);
   /// Leaves the store unchanged until `save_states`.
@@ -54,11 +58,15 @@ class LayerRegistry {
   void report_write(const StoredRange& location);
 
  private:
+  void update_unsealed_disks(DiskId disk);
+
   BlockStore& store_;
   absl::node_hash_map<DiskId, pb::LayerState> states_;
   absl::btree_set<DiskId> unsaved_disks_;
   /// The disks whose state exceeds `kMaxDiskLabelBytes`.
   absl::btree_set<DiskId> truncated_disks_;
+  absl::btree_set<DiskId> unsealed_disks_;
+  DiskId last_unsealed_disk_ = 0;
   Observer observer_;
 };
 

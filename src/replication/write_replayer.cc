@@ -91,6 +91,15 @@ bool WriteReplayer::is_awaited(GroupId group, ServerId server) const {
                              std::bind_front(&Replay::needs_answer, &replay));
 }
 
+// An answered replay may stay until the next group epoch, which a healthy pool does not have.
+bool WriteReplayer::is_replaying() const {
+  return std::ranges::any_of(std::views::values(replays_), [](const Replay& replay) {
+    return std::ranges::any_of(std::views::values(replay.attempts), [&](const Attempt& attempt) {
+      return replay.needs_answer(attempt) || attempt.is_fenced;
+    });
+  });
+}
+
 void WriteReplayer::cancel_attempts(Replay& replay) {
   for (const auto& [server, attempt] : std::exchange(replay.attempts, {})) {
     if (attempt.call != 0) {
@@ -174,6 +183,7 @@ void WriteReplayer::finish_replay(GroupId group) {
       copies.push_back(*attempt.copy);
     }
   }
+  ++replay_count_;
   // A merge may replace a single copy, so the next group epoch repeats the replay.
   if (copies.size() < 2) {
     return;
@@ -184,7 +194,6 @@ void WriteReplayer::finish_replay(GroupId group) {
     pool_.replay_log.add_write(std::move(write));
   }
   replays_.erase(group);
-  ++replay_count_;
 }
 
 }  // namespace flowdisk

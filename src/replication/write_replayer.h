@@ -25,8 +25,8 @@ class WriteReplayer {
   void stop_replays() { is_stopped_ = true; }
   /// Returns true while `server` may lack an acknowledged write of `group` without knowing it.
   bool is_awaited(GroupId group, ServerId server) const;
-  bool is_replaying() const { return !replays_.empty(); }
-  /// Returns the number of replays that have finished.
+  bool is_replaying() const;
+  /// Returns the number of replays that have got all their answers.
   uint64_t get_replay_count() const { return replay_count_; }
 
  private:

@@ -123,12 +123,13 @@ bool RangeCopier::store_extent(Extent extent, const Buffer& data) {
   if (extent.kind == ExtentKind::kData && !has_room(extent.disk, extent.range)) {
     return false;
   }
-  // A repair's source may have missed the watermark that has confirmed the version here.
+  // The watermark may have overtaken the copy, and a repair's source may have missed it.
   const auto is_confirmed = [&](const Extent& local) {
     return local.version == extent.version && !local.is_in_doubt;
   };
   extent.is_in_doubt =
       extent.is_in_doubt &&
+      !context_.access.get_history().is_acknowledged(extent.disk, extent.version) &&
       select_ranges(context_.store, source_.group, extent.disk, extent.range, is_confirmed)
           .empty() &&
       is_enforced(SafetyRule::kCopyInDoubt);

@@ -86,10 +86,8 @@ void RangeReplacer::resolve_lost_write(Extent lost, ServerId holder) {
 }
 
 bool RangeReplacer::should_replace(const Extent& incoming, const Extent& local) const {
-  // In a sealed layer, no later owner's repair would end the doubt.
-  const bool confirms =
-      local.is_in_doubt && !incoming.is_in_doubt && incoming.kind == local.kind &&
-      get_layer(local.range) < context_.access.get_layers().get_state(local.disk).sealed_layer();
+  // The owner may seal the layer, after which no later owner's repair would end the doubt.
+  const bool confirms = local.is_in_doubt && !incoming.is_in_doubt && incoming.kind == local.kind;
   return (incoming.version != local.version || is_newer_extent(incoming, local) || confirms) &&
          request_.is_replaceable(local) &&
          !(request_.keeps_confirmed_versions &&

@@ -261,23 +261,36 @@ TEST_F(LayerRepair, ReaderNeverGetsAnImageFromBeforeTheSeal) {
   EXPECT_THAT(model.list_violations(), IsEmpty());
 }
 
-TEST_F(LayerRepair, EvictedServerCollectsNothingBeneathItsUnacknowledgedWrite) {
+TEST_F(LayerRepair, WriteThatStaysInDoubtInASealedLayerFreesTheDataBeneath) {
   const SimSnapshot& first = take_snapshot();
-  cluster.leave_write_in_doubt(1);
-  cluster.get_server(0).frame_filter = nullptr;
-  // It keeps its old map, and follows the revocations.
-  ServerNode& evicted = cluster.get_server(1);
-  evicted.set_paused(true);
-  cluster.wait_until_up(1, false);
-  cluster.move_disk();
-  ASSERT_TRUE(disk->read_range(get_block(0)));
+  ASSERT_TRUE(disk->write_range(get_block(0)));
+  cluster.crash_and_evict(1);
   take_snapshot();
-  delete_snapshot(first);
-  cluster.isolate_machines({"server-1"});
-  cluster.get_network().heal_all();
-  evicted.set_paused(false);
+  // The fences carry the watermarks of three sessions.
+  for (const size_t host : {1, 0, 1, 0}) {
+    ASSERT_TRUE(cluster.attach_disk(*disk, host) && disk->write_range(get_block(1)));
+  }
+  // Its promotion does not wait for the comparison of its writes in doubt.
+  for (const ServerId server : {0, 2}) {
+    SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
+      return message.peer.sync_request().scan().purpose() == pb::ScanRequest::MERGED_READ;
+    });
+  }
   return_home_server(1);
+  ASSERT_THAT(
+      cluster.get_server(1).get_role().get_store()->list_in_doubt(disk->get_id(), {UINT32_MAX}),
+      Not(IsEmpty()));
+  delete_snapshot(first);
+  cluster.run_for(3s);
+  EXPECT_EQ(describe_garbage(cluster, disk->get_id(), {1, kMaxLayer}), "");
   expect_intact_disk();
+}
+
+TEST_F(LayerRepair, SealPassesAReplayThatOnlyOneCopyHasAnswered) {
+  ASSERT_TRUE(disk->write_range(get_block(1)));
+  set_needs_tombstones();
+  ASSERT_TRUE(cluster.is_fully_replicated());
+  EXPECT_TRUE(model.take_snapshots({disk}, 1s).front()->is_created());
 }
 
 TEST_F(LayerRepair, AcceptedLossKeepsAnEarlierSnapshotAndSealsALaterOne) {

@@ -6,6 +6,7 @@
 #include "protocol/metadata_keys.h"
 #include "protocol/peer.pb.h"
 #include "protocol/session_codec.h"
+#include "server/requests/revocation_table.h"
 #include "sim/cluster/dirty_bitmap_client.h"
 #include "sim/cluster/snapshot_model.h"
 #include "simulation/storm_cluster.h"
@@ -420,6 +421,49 @@ TEST_F(LayerAccess, OwnerOfTheDiskCanNeitherReadNorChangeItsSnapshot) {
   EXPECT_EQ(send_request(disk.get_id(), Operation::kRead, 1), IoStatus::kOk);
   EXPECT_EQ(send_request(disk.get_id(), Operation::kRead, 0), IoStatus::kRetryLater);
   EXPECT_EQ(send_request(disk.get_id(), Operation::kZero, 0), IoStatus::kRetryLater);
+}
+
+TEST_F(LayerAccess, RevocationOfAReaderSurvivesARestartAndEndsWithItsSnapshot) {
+  constexpr DiskId kReader = 77;
+  SimSnapshot& snapshot = take_snapshot();
+  const pb::DiskView view = create_reader_view(snapshot.id);
+  const auto count_stored_records = [&] {
+    const BlockStore& store = *cluster.get_server(1).get_role().get_store();
+    int count = 0;
+    store.visit_fences([&](DiskId, Session fence) { count += is_saved_revocation(fence) ? 0 : 1; });
+    store.visit_disk_labels([&](DiskId, std::string_view label) {
+      pb::LayerState state;
+      count += state.ParseFromString(std::string(label)) ? state.revoked_readers_size() : 0;
+    });
+    return count + (store.get_fence(~kReader) != Session{} ? 1 : 0);
+  };
+  const int record_count = count_stored_records();
+  ASSERT_EQ(open_session(kReader, view, sign_view(kReader, view)), pb::OpenReply::OK);
+
+  pb::Revocation revocation;
+  revocation.set_disk(kReader);
+  revocation.set_minimum_attach_epoch(kSession.attach_epoch + 1);
+  *revocation.mutable_read_snapshot() = view.ancestors(0);
+  // The disk's next revocation has a higher key.
+  const std::string key =
+      cluster.get_metadata()
+          .read_now({std::string(kRevocationPrefix), std::string(kRevocationPrefixEnd)})
+          .back()
+          .key +
+      "r";
+  ASSERT_TRUE(
+      cluster.get_metadata().commit_now({.mutations = {{key, revocation.SerializeAsString()}}}));
+  cluster.run_for(2s);
+  EXPECT_EQ(send_request(kReader, Operation::kRead, 0), IoStatus::kNotOpen);
+  EXPECT_EQ(open_session(kReader, view, sign_view(kReader, view)), pb::OpenReply::FENCED);
+
+  // A restarted server skips the revocations that its store has.
+  ASSERT_TRUE(cluster.get_metadata().commit_now({.mutations = {{key, std::nullopt}}}));
+  cluster.get_server(1).restart();
+  ASSERT_TRUE(cluster.wait_until([&] { return cluster.get_server(1).is_serving(); }));
+  EXPECT_EQ(count_stored_records(), record_count + 1);
+  delete_snapshot(snapshot);
+  EXPECT_EQ(count_stored_records(), record_count);
 }
 
 TEST_F(LayerAccess, ReaderHasOneSnapshotUntilItsDeletionAndCannotWrite) {

@@ -31,6 +31,12 @@ INSTANTIATE_TEST_SUITE_P(SecondFormat, SlowSeeds,
 INSTANTIATE_TEST_SUITE_P(Leaves, SlowSeeds,
                          testing::Values(kLeaveSeedOffset, kFirstIndexSeed + kLeaveSeedOffset));
 
+INSTANTIATE_TEST_SUITE_P(Snapshots, SlowSeeds,
+                         testing::Values(kSnapshotSeedOffset, kFirstIndexSeed + kSnapshotSeedOffset,
+                                         kSnapshotSeedOffset + kLeaveSeedOffset));
+
+TEST(Seeds, PassWithSnapshots) { expect_seeds_pass(kSnapshotSeedOffset + kSeedsPerTest, 5); }
+
 TEST(Seeds, PassWithLeaves) { expect_seeds_pass(kLeaveSeedOffset + kSeedsPerTest, 5); }
 
 TEST(Seeds, PassInTheSecondFormat) { expect_seeds_pass(kFirstIndexSeed, 8); }

@@ -24,7 +24,7 @@ constexpr JobTag kJobTag{.job_class = JobClass::kMaintenance};
 ExtentCollector::ExtentCollector(const ServerContext& context) : context_(context) {
   context_.access.get_layers().set_observer(
       {.on_release = std::bind_front(&ExtentCollector::handle_release, this),
-       .on_write = std::bind_front(&ExtentCollector::add_write, this)});
+       .on_write = [this](const StoredRange& location) { add_write(location, std::nullopt); }});
   handle_map();
 }
 
@@ -86,20 +86,33 @@ void ExtentCollector::mark_layer(GroupId group, DiskLayer layer) {
   step_timer_.start_no_later_than(context_.loop.now() + kConfirmationDelay);
 }
 
-void ExtentCollector::add_write(const StoredRange& location) {
+void ExtentCollector::add_write(const StoredRange& location, std::optional<Time> seal_time) {
   if (pending_writes_.size() >= kMaxPendingWriteCount) {
     return mark_layer(location.group, {location.disk, get_layer(location.range)});
   }
-  pending_writes_.push_back({location, context_.loop.now() + kConfirmationDelay});
+  pending_writes_.push_back({location, context_.loop.now() + kConfirmationDelay, seal_time});
   step_timer_.start_no_later_than(pending_writes_.back().check_time);
 }
 
+// On a complete member, a sealed layer has only acknowledged writes. But an evicted server may
+// learn of the seal before it learns of its eviction, so etcd must have confirmed its map since.
+void ExtentCollector::take_pending_write() {
+  const PendingWrite write = pending_writes_.front();
+  pending_writes_.pop_front();
+  if (write.seal_time && context_.maps.get_confirmation_time() <= *write.seal_time) {
+    return add_write(write.location, write.seal_time);
+  }
+  const auto [group, disk, range] = write.location;
+  start_scan(group, {disk, get_layer(range)}, strip_layer(range));
+  scanned_write_ = write;
+}
+
 bool ExtentCollector::select_scan() {
-  if (!pending_writes_.empty() && pending_writes_.front().check_time <= context_.loop.now()) {
-    const auto [group, disk, range] = pending_writes_.front().location;
-    pending_writes_.pop_front();
-    start_scan(group, {disk, get_layer(range)}, strip_layer(range));
-  } else if (!marked_layers_.empty()) {
+  while (!scan_ && !pending_writes_.empty() &&
+         pending_writes_.front().check_time <= context_.loop.now()) {
+    take_pending_write();
+  }
+  if (!scan_ && !marked_layers_.empty()) {
     auto& [layer, groups] = *marked_layers_.begin();
     start_scan(groups.size() - 1, layer, {0, kMaxDiskBytes});
     groups.pop_back();
@@ -119,6 +132,7 @@ void ExtentCollector::start_scan(GroupId group, DiskLayer layer, ByteRange range
                        static_cast<LayerId>(std::min<uint32_t>(
                            kMaxLayer, find_unreleased_layer(table, layer.layer)))};
   scan_.emplace(group, span, layer.layer, range);
+  scanned_write_.reset();
 }
 
 void ExtentCollector::run_steps() {
@@ -216,14 +230,19 @@ bool ExtentCollector::erase_hidden_extents(std::span<const Extent> extents) {
       context_.store.erase(group, extent.disk, move_to_layer(hidden, *layer));
       has_erased_ = true;
     }
-    // A seal confirms nothing here, because an evicted server may learn of it before its eviction.
-    if (!extent.is_in_doubt) {
+    // The extents in doubt of other layers have pending writes of their own.
+    const bool is_scanned_write =
+        scanned_write_ && layer == get_layer(scanned_write_->location.range);
+    if (!extent.is_in_doubt ||
+        (is_scanned_write && scanned_write_->seal_time && extent.kind != ExtentKind::kLost)) {
       covered_ranges.push_back(range);
       if (extent.kind != ExtentKind::kZero) {
         data_ranges.push_back(range);
       }
-    } else if (!is_all_hidden && *layer > get_layer(extents.front().range)) {
-      add_write({group, extent.disk, extent.range});
+    } else if (!is_all_hidden && (is_scanned_write || !scanned_write_) &&
+               *layer > get_layer(extents.front().range)) {
+      add_write({group, extent.disk, extent.range},
+                *layer < table.sealed_layer() ? std::optional(context_.loop.now()) : std::nullopt);
     }
   }
   return true;

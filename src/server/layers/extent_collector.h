@@ -1,5 +1,5 @@
 // Erases the extents that no snapshot, clone or disk can read any more: those of a released layer
-// beneath a confirmed extent of a higher layer, with only released layers between them. It copies
+// beneath a final extent of a higher layer, with only released layers between them. It copies
 // no data. Each complete member works by itself, and a restart or a promotion repeats the search.
 #pragma once
 
@@ -24,12 +24,16 @@ class ExtentCollector {
   struct PendingWrite {
     StoredRange location;
     Time check_time;
+    /// When the write was found in doubt in a sealed layer.
+    std::optional<Time> seal_time;
   };
 
   bool can_collect(GroupId group) const;
   void handle_release(DiskId disk, const pb::LayerTable& previous);
   /// The write to `location` may hide extents of released layers once it is confirmed.
-  void add_write(const StoredRange& location);
+  void add_write(const StoredRange& location, std::optional<Time> seal_time);
+  /// Starts the scan beneath the first pending write, or postpones it.
+  void take_pending_write();
   void mark_group(GroupId group);
   /// Marks the layers above those that `previous` has not released.
   void mark_layers(GroupId group, DiskId disk, const pb::LayerTable& previous);
@@ -54,6 +58,8 @@ class ExtentCollector {
   /// In order of `check_time`.
   std::deque<PendingWrite> pending_writes_;
   std::optional<LayerScan> scan_;
+  /// The write beneath which `scan_` looks, if any.
+  std::optional<PendingWrite> scanned_write_;
   bool has_job_ = false;
   bool has_erased_ = false;
   bool is_out_of_room_ = false;

@@ -27,6 +27,7 @@ constexpr Duration kReplicationTimeout = 600s;
 constexpr uint64_t kDeviceBytes = 16 * kMiB;
 
 bool has_leaves(uint64_t seed) { return seed % kLeaveSeedPeriod >= kLeaveSeedOffset; }
+bool has_snapshots(uint64_t seed) { return seed % kSnapshotSeedPeriod >= kSnapshotSeedOffset; }
 
 ClusterOptions choose_cluster(Random& random, uint64_t seed) {
   const auto choose_count = [&](uint32_t minimum, uint32_t maximum) {

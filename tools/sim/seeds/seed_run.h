@@ -25,8 +25,10 @@ inline constexpr uint64_t kFirstIndexSeed = 1'000'000'000;
 inline constexpr uint64_t kLeaveSeedPeriod = 500'000'000;
 inline constexpr uint64_t kLeaveSeedOffset = 400'000'000;
 
-/// These seeds take, read, clone and delete snapshots. Half of them have live migrations.
-inline bool has_snapshots(uint64_t seed) { return seed % 1'000'000'000 >= 500'000'000; }
+/// In each period of seeds, those from this offset on take, read, clone and delete snapshots. Half
+/// of them have live migrations.
+inline constexpr uint64_t kSnapshotSeedPeriod = 1'000'000'000;
+inline constexpr uint64_t kSnapshotSeedOffset = 500'000'000;
 
 struct SeedResult {
   /// Empty if the run passed.

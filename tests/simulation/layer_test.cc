@@ -226,6 +226,22 @@ TEST_F(Layers, NextOwnerLearnsTheLayerOfAWriteFromServersThatReplacedItsMembers)
   ASSERT_TRUE(disk.read_range(kWholeDisk));
 }
 
+TEST_F(Layers, RollingSnapshotsOfAWrittenAndTrimmedBlockLeaveNoTombstones) {
+  take_snapshot();
+  SimSnapshot* previous = nullptr;
+  std::vector<uint64_t> tombstone_bytes;
+  for (int count = 0; count < 8; ++count) {
+    ASSERT_TRUE(disk.write_range(get_block(0)) && trim_range(get_block(0)));
+    if (SimSnapshot* deleted = std::exchange(previous, &take_snapshot())) {
+      delete_snapshot(*deleted);
+      tombstone_bytes.push_back(
+          cluster.get_server(0).get_role().get_store()->get_space_usage().tombstone_bytes);
+    }
+  }
+  EXPECT_THAT(tombstone_bytes, testing::Each(tombstone_bytes.front()));
+  ASSERT_TRUE(disk.read_range(kWholeDisk));
+}
+
 TEST_F(Layers, FailedSnapshotKeepsNoOverwrittenData) {
   // The attempt raises the top layer, and ends with the leader.
   cluster.get_host(0).frame_filter = [](const Identity& peer, const Frame&) {

@@ -205,16 +205,16 @@ bool ExtentCollector::erase_hidden_extents(std::span<const Extent> extents) {
   const pb::LayerTable& table = context_.access.get_layers().get_table(scan_->get_span().disk);
   const bool is_all_hidden =
       find_unreleased_layer(table, scan_->get_span().first_layer) > kMaxLayer;
-  // The plain ranges that the higher layers cover with data, and with any extent. Only data hides
-  // a tombstone: a synchronization erases a higher tombstone that its source could omit.
-  std::vector<ByteRange> data_ranges;
+  // The plain ranges that the higher layers cover for good, and with any final extent. A tombstone
+  // in doubt hides no tombstone: `RangeReplacer` may erase it, because its source has omitted it.
+  std::vector<ByteRange> lasting_ranges;
   std::vector<ByteRange> covered_ranges;
   std::optional<LayerId> layer;
   std::vector<ByteRange> hides_tombstones;
   std::vector<ByteRange> hides_data;
   for (const Extent& extent : std::views::reverse(extents)) {
     if (std::exchange(layer, get_layer(extent.range)) != get_layer(extent.range)) {
-      hides_tombstones = data_ranges = merge_ranges(std::move(data_ranges));
+      hides_tombstones = lasting_ranges = merge_ranges(std::move(lasting_ranges));
       hides_data = covered_ranges = merge_ranges(std::move(covered_ranges));
     }
     const ByteRange range = strip_layer(extent.range);
@@ -236,8 +236,8 @@ bool ExtentCollector::erase_hidden_extents(std::span<const Extent> extents) {
     if (!extent.is_in_doubt ||
         (is_scanned_write && scanned_write_->seal_time && extent.kind != ExtentKind::kLost)) {
       covered_ranges.push_back(range);
-      if (extent.kind != ExtentKind::kZero) {
-        data_ranges.push_back(range);
+      if (extent.kind != ExtentKind::kZero || !extent.is_in_doubt) {
+        lasting_ranges.push_back(range);
       }
     } else if (!is_all_hidden && (is_scanned_write || !scanned_write_) &&
                *layer > get_layer(extents.front().range)) {

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <functional>
+#include <ranges>
 #include <vector>
 
 #include "base/safety_rule.h"
@@ -105,11 +107,26 @@ bool GroupSync::compare_page(const pb::SyncReply& reply) {
     }
     extents.push_back(extent);
   }
-  for (const Extent& hole : list_source_holes(extents)) {
-    collect_offers(hole);
-    has_page_failed_ |= !copier_.store_extent(hole, {});
+  // Two copies may zero a sector in different layers. The source's tombstone must precede the
+  // erasure of this copy's, or a merge could expose the data beneath both.
+  const LayerRegistry& layers = context_.access.get_layers();
+  const auto hides_lower_layer = [&](const Extent& extent) {
+    return extent.kind == ExtentKind::kZero && layers.has_lower_layers(extent.disk, extent.range);
+  };
+  const std::vector<Extent> holes = list_source_holes(extents);
+  for (const Extent& extent : extents | std::views::filter(hides_lower_layer)) {
+    compare_extent(extent);
   }
-  std::ranges::for_each(extents, std::bind_front(&GroupSync::compare_extent, this));
+  const bool lacks_tombstone = has_page_failed_;
+  for (const Extent& hole : holes) {
+    if (!lacks_tombstone || layers.get_state(hole.disk).ByteSizeLong() == 0) {
+      collect_offers(hole);
+      has_page_failed_ |= !copier_.store_extent(hole, {});
+    }
+  }
+  for (const Extent& extent : extents | std::views::filter(std::not_fn(hides_lower_layer))) {
+    compare_extent(extent);
+  }
   return true;
 }
 

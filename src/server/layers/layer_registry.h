@@ -25,6 +25,7 @@ class LayerRegistry {
   explicit LayerRegistry(BlockStore& store);
 
   bool is_empty() const { return states_.empty(); }
+  bool has_state(DiskId disk) const { return states_.contains(disk); }
   /// Returns the default state for a disk without snapshots or ancestors.
   const pb::LayerState& get_state(DiskId disk) const;
   const pb::LayerTable& get_table(DiskId disk) const { return get_state(disk).table(); }

@@ -109,22 +109,21 @@ bool GroupSync::compare_page(const pb::SyncReply& reply) {
   }
   // Two copies may zero a sector in different layers. The source's tombstone must precede the
   // erasure of this copy's, or a merge could expose the data beneath both.
-  const LayerRegistry& layers = context_.access.get_layers();
-  const auto hides_lower_layer = [&](const Extent& extent) {
-    return extent.kind == ExtentKind::kZero && layers.has_lower_layers(extent.disk, extent.range);
+  const auto is_layered_tombstone = [this](const Extent& extent) {
+    return extent.kind == ExtentKind::kZero && context_.access.get_layers().has_state(extent.disk);
   };
   const std::vector<Extent> holes = list_source_holes(extents);
-  for (const Extent& extent : extents | std::views::filter(hides_lower_layer)) {
+  for (const Extent& extent : extents | std::views::filter(is_layered_tombstone)) {
     compare_extent(extent);
   }
   const bool lacks_tombstone = has_page_failed_;
   for (const Extent& hole : holes) {
-    if (!lacks_tombstone || layers.get_state(hole.disk).ByteSizeLong() == 0) {
+    if (!lacks_tombstone || !is_layered_tombstone(hole)) {
       collect_offers(hole);
       has_page_failed_ |= !copier_.store_extent(hole, {});
     }
   }
-  for (const Extent& extent : extents | std::views::filter(std::not_fn(hides_lower_layer))) {
+  for (const Extent& extent : extents | std::views::filter(std::not_fn(is_layered_tombstone))) {
     compare_extent(extent);
   }
   return true;
@@ -256,8 +255,8 @@ void GroupSync::collect_offers(const Extent& incoming) {
     offered_extents_.push_back(extent);
     // No such write was in flight during the scan, and an older release ignores the offer. No such
     // release has layers, with which a source may decline an offer for good.
-    has_page_failed_ |= is_superseded(*fences_, extent) &&
-                        context_.access.get_layers().get_state(extent.disk).ByteSizeLong() == 0;
+    has_page_failed_ |=
+        is_superseded(*fences_, extent) && !context_.access.get_layers().has_state(extent.disk);
   }
 }
 

@@ -1,0 +1,62 @@
+# Layers on the servers: the port from the archive
+
+## Problem
+
+Commit b3f019b had working [layers](layers.md). Since it branched, the servers had gained rollback repair, write replay, the tombstone
+sweep, saved revocations and accepted losses. Each of them assumes that a hole reads as zeros, or that a confirmed extent stays until it is
+overwritten. With layers neither holds, and a textual merge shows no conflict in most of those places. So the port started from today's
+files, and went through every caller of `visit_extents` and every use of `kMaxDiskBytes`.
+
+## Conflicts
+
+| Mechanism | Counterexample | Resolution |
+| --- | --- | --- |
+| replay, offers | A rolled-back member lacks a trim in an upper layer. Its hole counts as zeros, so the old data returns and no event is raised. | A member lacks a zeroing wherever it reads data, in any layer or ancestor. |
+| the same | A collected extent looks like a lost write. A replay leaves a marker that nothing can repair, and an offer raises a false alarm. | The receiver ignores the parts that a higher layer hides. |
+| offers | The sender repeats a page until its source has a superseded write, because an older release ignores offers. A source that declines would block the catch-up for good. | No such release has layers, so the rule skips disks with layers. |
+| tombstone sweep | A merge across a gap zeroes the data that shows through it. | A gap ends a run, except in layer 0 of a disk without ancestors. |
+| the same | The archive's fences dropped the ancestors beyond 1 MiB, so a substitute would take a clone for a plain disk. | Each fence names the nearest ancestor, whose own state has the rest. |
+| saved revocations | A reader's revocation would stay in every store for good. Without it, a restart would accept the reader again, because a start skips the entries that the store has. | It is part of the snapshot's disk label until the layer is released. |
+| the same | A start would skip a layer table that no label holds yet. | The saved sequence number waits for the labels. |
+| no write before the join | A layer table from etcd would write a label, and hide a rollback. | It is saved with the revocations. |
+| format 1 | Its pin covers any range whole, and the archive paged by pins. A page would be a whole group. | `list_extent_page` cuts at a plain offset that is common to all layers. |
+| collection | An evicted server may learn of a seal before it learns of its eviction. It would take its own unacknowledged write for final, and erase the data beneath. | A sealed write in doubt counts only after etcd has confirmed the map. |
+
+The last row is reasoned, not shown: the window is the difference between two polls of etcd, and no seed has reached it.
+
+### Which writes of a released layer to ignore
+
+| Option | Result |
+| --- | --- |
+| all of them, as planned | Loses a write that is still visible: an image serves, a snapshot is taken and deleted, and the partner returns. `PartnerRestoresAVisibleWriteOfAReleasedLayer` has that case. |
+| all of a sealed layer, in a replay | A member that was down at the seal has no recorded position for them, and may serve a merge. Rejected on paper. |
+| the sender decides by its own extents | It lacks the hiding extent until the same page has copied it, and has no pin of the ancestors. Rejected on paper. |
+| **the receiver decides, under a pin of all layers and ancestors** | The sender keeps what was declined, and collects it after its promotion. |
+
+## Found by the seeds
+
+The archive checked for garbage by each server's own layer table. The check now takes the layers that the API's disks and snapshots
+read. That found the third and fourth rows.
+
+| Fault | Seeds |
+| --- | --- |
+| A restore took a snapshot's reader for a misnamed disk. After two restores the reader had the disk's name, and the disk read as an old snapshot. | 11 of 200 showed a symptom |
+| A seal waited forever for a replay that one copy had answered, which is kept until the next group epoch. The disk could take no snapshot any more. | 25 of 400 kept an unsealed layer |
+| A failed snapshot left its layer unsealed, so each later overwrite kept the old data until the next snapshot. Servers now report it, and the manager seals it. | 44 of 200 had garbage before, 24 of 300 after |
+| A write stayed in doubt on a returned member, and the data beneath it was never collected. The comparison of such writes now confirms them, a copy respects a watermark that has overtaken it, and the collector has the rule above. | 5 of 400 |
+
+Wrong guesses: dropping the rule for sealed writes in doubt seemed free, because the seal carries a watermark. But a member that was away misses it, and
+its promotion does not wait for the comparison that would confirm them. The first retry of such writes also queued every other write in doubt that its
+scan met, which doubles the queue in each round if two overlap; reading the code found that.
+
+A directed test found that a reader could get an image from before the seal, while the servers still answered a seal before etcd had their position.
+
+## Tombstones beneath tombstones
+
+The archive erased a tombstone only beneath data. A block that is written and trimmed between each two snapshots then left one tombstone per snapshot for good.
+The reason was that two copies may zero a sector in different layers, and a synchronization erased the copy's tombstone before it stored the source's.
+It now stores the source's first, in the same log, so a confirmed tombstone may hide another. No test reaches a failure between those two steps.
+
+## The archive's tests
+
+Two tests wrote over an unacknowledged write on one connection. Such a write now waits, so they use a second connection.

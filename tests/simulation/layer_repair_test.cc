@@ -6,6 +6,7 @@
 #include "sim/cluster/snapshot_model.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/cluster/stored_layers.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -284,6 +285,25 @@ TEST_F(LayerRepair, WriteThatStaysInDoubtInASealedLayerFreesTheDataBeneath) {
   cluster.run_for(3s);
   EXPECT_EQ(describe_garbage(cluster, disk->get_id(), {1, kMaxLayer}), "");
   expect_intact_disk();
+}
+
+TEST_F(LayerRepair, NewMemberFreesTheDataBeneathTheLastWrite) {
+  delete_snapshot(take_snapshot());
+  const auto get_stored_bytes = [&] {
+    return cluster.get_server(2).get_role().get_store()->get_group_bytes(0);
+  };
+  // Server 0 gets the watermark after server 2 has copied the write.
+  SingleGroupCluster::delay_messages(
+      cluster.get_server(0),
+      [](const Message& message) { return !message.client.ping().watermarks().empty(); }, 150ms);
+  ASSERT_TRUE(disk->write_range(get_block(0)));
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  cluster.run_for(10s);
+  expect_unless_open_bug("SNAP-1", get_stored_bytes(), testing::Eq(kWholeDisk.length));
+  ASSERT_TRUE(disk->write_range(get_block(1)));
+  cluster.run_for(3s);
+  EXPECT_EQ(get_stored_bytes(), kWholeDisk.length);
 }
 
 TEST_F(LayerRepair, SealPassesAReplayThatOnlyOneCopyHasAnswered) {

@@ -9,6 +9,7 @@
 #include "server/requests/revocation_table.h"
 #include "sim/cluster/dirty_bitmap_client.h"
 #include "sim/cluster/snapshot_model.h"
+#include "sim/cluster/stored_data.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -142,12 +143,11 @@ TEST_F(Layers, DeletionReachesAServerThatWasAwayAndFollowsLaterWrites) {
   cluster.run_for(2s);
   EXPECT_EQ(count_stored_blocks(1), 32 + 2 + 8);
 
-  const uint64_t written_bytes = cluster.get_server(0).device.get_counters().written_bytes;
+  const size_t sector_count = list_stored_sectors(cluster.get_server(0).device).size();
   delete_snapshot(first);
   EXPECT_EQ(count_stored_blocks(0), 32);
-  // Only a few commits of records: the 22 blocks that the disk keeps in layer 0 have not moved.
-  EXPECT_LE(cluster.get_server(0).device.get_counters().written_bytes - written_bytes,
-            8 * kUnitBytes);
+  // The 22 blocks that the disk keeps in layer 0 have not moved.
+  EXPECT_EQ(list_stored_sectors(cluster.get_server(0).device).size(), sector_count);
   ASSERT_TRUE(disk.write_range({16 * kUnitBytes, 4 * kUnitBytes}));
   ASSERT_TRUE(trim_range(get_block(30)));
   cluster.run_for(2s);

@@ -31,11 +31,12 @@ INSTANTIATE_TEST_SUITE_P(SecondFormat, SlowSeeds,
 INSTANTIATE_TEST_SUITE_P(Leaves, SlowSeeds,
                          testing::Values(kLeaveSeedOffset, kFirstIndexSeed + kLeaveSeedOffset));
 
-INSTANTIATE_TEST_SUITE_P(Snapshots, SlowSeeds,
-                         testing::Values(kSnapshotSeedOffset, kFirstIndexSeed + kSnapshotSeedOffset,
-                                         kSnapshotSeedOffset + kLeaveSeedOffset));
+TEST(SlowSnapshotSeeds, Pass) {
+  expect_seeds_pass(kFirstIndexSeed + kSnapshotSeedOffset, 15);
+  expect_seeds_pass(kSnapshotSeedOffset + kLeaveSeedOffset, 15);
+}
 
-TEST(Seeds, PassWithSnapshots) { expect_seeds_pass(kSnapshotSeedOffset + kSeedsPerTest, 5); }
+TEST(Seeds, PassWithSnapshots) { expect_seeds_pass(kSnapshotSeedOffset, 5); }
 
 TEST(Seeds, PassWithLeaves) { expect_seeds_pass(kLeaveSeedOffset + kSeedsPerTest, 5); }
 

@@ -63,21 +63,21 @@ bool is_complete_member(const SimCluster& cluster, GroupId group, ServerId serve
   return member != nullptr && member->state() == pb::Member::COMPLETE;
 }
 
-std::string describe_layer_state(const ServerNode& server, DiskId disk) {
+pb::LayerState read_layer_state(const ServerNode& server, DiskId disk) {
   pb::LayerState state;
   server.get_role().get_store()->visit_disk_labels([&](DiskId other, std::string_view label) {
     FLOWDISK_CHECK(other != disk || state.ParseFromString(std::string(label)));
   });
   state.clear_revoked_readers();
-  return fmt::format("{} and {} ranges in doubt", state.ShortDebugString(),
-                     server.get_role().get_store()->list_in_doubt(disk, {UINT32_MAX}).size());
+  return state;
 }
 
 bool is_garbage(const Extent& extent, std::span<const Extent> extents,
-                const std::set<LayerId>& read_layers) {
+                const std::set<LayerId>& read_layers, uint32_t top_layer) {
   const auto reader = read_layers.lower_bound(get_layer(extent.range));
   const auto hides_extent = [&](const Extent& other) {
     return get_layer(other.range) > get_layer(extent.range) && get_layer(other.range) <= *reader &&
+           (!other.is_in_doubt || get_layer(other.range) < top_layer) &&
            strip_layer(other.range).overlaps(strip_layer(extent.range));
   };
   return extent.kind != ExtentKind::kZero &&
@@ -120,12 +120,13 @@ std::string describe_garbage(SimCluster& cluster, DiskId disk,
       }
       const std::vector<Extent> extents =
           list_stored_extents(node, node.inspect_range({group, {disk, 0}, {disk, kMaxDiskBytes}}));
+      const pb::LayerState state = read_layer_state(node, disk);
       for (const Extent& extent : extents) {
-        if (is_garbage(extent, extents, read_layers)) {
+        if (is_garbage(extent, extents, read_layers, state.top_layer())) {
           return fmt::format(
               "{} keeps garbage in group {}, disk {:x}, layer {}, offset {}, with the state {}",
               node.get_name(), group, disk, get_layer(extent.range),
-              strip_layer(extent.range).offset, describe_layer_state(node, disk));
+              strip_layer(extent.range).offset, state.ShortDebugString());
         }
       }
     }

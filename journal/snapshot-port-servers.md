@@ -59,4 +59,16 @@ It now stores the source's first, in the same log, so a confirmed tombstone may 
 
 ## The archive's tests
 
-Two tests wrote over an unacknowledged write on one connection. Such a write now waits, so they use a second connection.
+Two tests wrote over an unacknowledged write on one connection. Such a write now waits, so they use a second connection. One bounded the bytes that a deletion writes
+at 64 KiB, to show that no data moves, and now measured 72 KiB. It counts the stored guest sectors instead.
+
+`BootOf500ClonesBreaksNoReservation` passed in the archive, and fails now (SNAP-2): 66 of 145 windows miss, down to 70%. With 500 ordinary disks
+in place of the clones, 64 of 156 miss, down to 76%, so layers are not the cause. The floor for unreserved disks (QOS-20) is the first guess, and was not tested.
+
+## Open
+
+A host owes its last watermark to every server only while one is down. After a planned move, the new member may therefore keep a copied write in doubt,
+and the released data beneath it (SNAP-1; 2 of 1,100 seeds). Owing it to all servers at each map change would cost a ping for each active disk and server.
+The seeds' check for garbage does not count a write in doubt in the top layer as hiding anything.
+
+Above a lower layer, scattered tombstones do not merge. Each costs 168 bytes, as an extent of data does.

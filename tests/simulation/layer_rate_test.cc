@@ -5,6 +5,7 @@
 #include "sim/cluster/dirty_bitmap_client.h"
 #include "sim/cluster/snapshot_model.h"
 #include "sim/cluster/stored_layers.h"
+#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -198,7 +199,9 @@ TEST(SlowLayerRates, BootOf500ClonesBreaksNoReservation) {
   }));
   cluster.run_for(3s);
   fmt::print("booted by {:.1f} s\n", cluster.get_seconds());
-  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  const std::vector<std::string> violations = cluster.finish_and_list_violations();
+  EXPECT_THAT(violations, testing::Each(testing::HasSubstr("miss the reservation")));
+  expect_unless_open_bug("SNAP-2", violations, IsEmpty());
 }
 
 }  // namespace

@@ -290,15 +290,21 @@ TEST_F(LayerRepair, WriteThatStaysInDoubtInASealedLayerFreesTheDataBeneath) {
 TEST_F(LayerRepair, NewMemberFreesTheDataBeneathTheLastWrite) {
   delete_snapshot(take_snapshot());
   const auto get_stored_bytes = [&] {
-    return cluster.get_server(2).get_role().get_store()->get_group_bytes(0);
+    uint64_t bytes = 0;
+    for (const pb::Member& member : cluster.get_map().groups(0).members()) {
+      bytes = std::max(
+          bytes, cluster.get_server(member.server()).get_role().get_store()->get_group_bytes(0));
+    }
+    return bytes;
   };
-  // Server 0 gets the watermark after server 2 has copied the write.
-  SingleGroupCluster::delay_messages(
-      cluster.get_server(0),
-      [](const Message& message) { return !message.client.ping().watermarks().empty(); }, 150ms);
+  // The host owes its watermark only to the members that it has written to.
+  for (const ServerId server : {0, 1}) {
+    SingleGroupCluster::delay_messages(
+        cluster.get_server(server),
+        [](const Message& message) { return !message.client.ping().watermarks().empty(); }, 150ms);
+  }
   ASSERT_TRUE(disk->write_range(get_block(0)));
-  cluster.crash_and_evict(1);
-  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-1/drain").status, 200);
   cluster.run_for(10s);
   expect_unless_open_bug("SNAP-1", get_stored_bytes(), testing::Eq(kWholeDisk.length));
   ASSERT_TRUE(disk->write_range(get_block(1)));

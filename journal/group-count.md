@@ -10,7 +10,7 @@ The cluster file resolves the count, and not the pool's creation, so that no poo
 
 **Pools with few groups (GROW-4).** The room for a rebuild treated data as divisible. With five groups per server, a substitute needs six, so the limit must be under 5/6, and was 89%.
 It is now at most 98% of the groups that the fullest server has, over those that it has after the loss. Multiplying the existing 95% by that ratio was rejected: the 5% already cover the 2.5% of a default pool of 192 servers,
-which would have lost that capacity twice. The ratio counts servers, so it is an estimate where their sizes differ. The group sets of b3f019b, with which a grown pool can add groups, are not ported.
+which would have lost that capacity twice. The case of 16 machines then rebuilt, with its substitutes at 94%. The ratio counts servers, so it is an estimate where their sizes differ. The group sets of b3f019b, with which a grown pool can add groups, are not ported.
 
 `drives` is ported unchanged from that commit. It describes a machine's servers in one section.
 

@@ -45,4 +45,7 @@ In the simulator, with four machines of two servers of 1,000 units/s, each machi
 
 A greedy disk's queue of 64 requests took up to 2.8 s to drain during a catch-up. The first version of the test counted that as a stall, which P3 does not.
 
+3,024 seeds with leaves passed, in both store formats and 24 of them in large pools. They had 7,637 leaves, 690 of them of a slow server from some groups, and 1,536 ended in a rebuild.
+781 runs ended with an old image after a leave. Of their 5,559 merges, 334 had disputed sectors.
+
 On processes, the GROW-2 case copied 0 of the server's 204 MiB.

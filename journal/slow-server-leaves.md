@@ -43,6 +43,18 @@ Both rules apply from ten machines on, where a leave costs at most the tenth tha
 
 The test with saturated loops needed slower CPUs than first chosen. At the first two speeds, reads avoided the two servers, no window was missed, and neither left. At the third, it misses windows without the rule.
 
+## Results
+
+In the simulator, 9 of 96 servers ran half of the time, in pauses of up to 400 ms, with 85% of the remaining capacity reserved. In one run of 30 s, all nine were on leave within 10 s, seven of them from a part of their groups,
+and all 14,688 windows were met. With `leave_timeout_minutes = 0`, which is the previous behavior, 89.3% were. These runs take 9 GB, so the test suite has 20 servers.
+
+On processes, two of eight devices of 1,500 units/s slowed down together. Twelve disks with 70% writes reserved 88% of the other six, beside four backups. The runs alternated with 0.2.1, on shared cores that were 82 to 100% busy.
+
+| Speed of the two | Missed windows of 924, from 10 s after the slowdown | 0.2.1 |
+| --- | --- | --- |
+| 20%, three runs | 0, 0 and 1; that one had 96% | 924 each, down to 15 to 18% |
+| 42%, one run | 0 | 924, down to 48% |
+
 ## Open
 
 - Nothing here has run on many machines.

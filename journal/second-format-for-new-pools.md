@@ -45,7 +45,7 @@ Nothing grew with the extents. But with the target's disks, the first step of ea
 | --- | --- |
 | The entries in memory come from the memtable, and not from a search of it for each partition. The partitions are encoded 4,096 per step, and a mutation first encodes the one that it changes. | 53 to 77 ms |
 | The freeze looks up the partition only of an entry that stays in memory. | 66 to 69 ms in a busier run, so it was dropped |
-| The freeze visits only the partitions that have an entry in doubt or lost, which the memtable counts. | With 2,000 disks: 14 ms instead of 38 |
+| The freeze visits only the partitions that have an entry in doubt or lost, which the memtable counts. | 14 ms instead of 38 with 2,000 disks, but still 48 to 83 ms with 12,000 |
 
 The manifest still has 20 MB for these disks, which adds 5% to the written bytes. A longer checkpoint interval would lengthen the replay, so the remedy is a manifest of differences.
 
@@ -66,6 +66,7 @@ Loading a trim's neighbors in its own job was not built. It costs a read in each
 
 ## Left open
 
+- With 12,000 disks, some maintenance step still takes 48 to 83 ms. A profile with 2,000 disks had shown only the freeze, so the cause is unknown. The recovery took 1.6 to 2.4 s of CPU time in that last run.
 - Recovery reads the first page of every segment. That is 114,000 reads on a drive, and 343,000 on an array of 92 TB: 4.6 s at 75,000 reads/s. The sync mark does not replace them,
   because commits may run ahead of it, and a later log could continue into such a leftover commit.
 - A flush, a merge and the manifest are not deducted from the capacity (QOS-6).

@@ -12,6 +12,6 @@ gtest_discover_tests(
   simulation_test
   TEST_PREFIX simulation.format2cached.
   TEST_LIST cached_second_format_tests
-  TEST_FILTER "*SlowSpace.ReservationsHoldWhileAPool80PercentFull*:RangeRequests.*Trim*"
+  TEST_FILTER "RangeRequests.*Trim*"
   PROPERTIES ENVIRONMENT FLOWDISK_TEST_SECOND_FORMAT=cached
   DISCOVERY_MODE PRE_TEST)

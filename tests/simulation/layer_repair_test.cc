@@ -312,6 +312,53 @@ TEST_F(LayerRepair, NewMemberFreesTheDataBeneathTheLastWrite) {
   EXPECT_EQ(get_stored_bytes(), kWholeDisk.length);
 }
 
+TEST_F(LayerRepair, CopyThatItsWatermarkHasOvertakenIsNotInDoubt) {
+  // Server 0 lists the write in doubt, and server 2 stores it after the watermark.
+  SingleGroupCluster::delay_messages(
+      cluster.get_server(0),
+      [](const Message& message) { return !message.client.ping().watermarks().empty(); }, 150ms);
+  SingleGroupCluster::delay_messages(
+      cluster.get_server(2),
+      [](const Message& message) {
+        return std::ranges::any_of(message.peer.sync_reply().extents(), &pb::Extent::is_in_doubt) &&
+               !message.peer.sync_reply().has_end();
+      },
+      1500ms);
+  ASSERT_TRUE(disk->write_range(get_block(0)));
+  cluster.crash_and_evict(1);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_THAT(
+      cluster.get_server(2).get_role().get_store()->list_in_doubt(disk->get_id(), {UINT32_MAX}),
+      IsEmpty());
+}
+
+// A commit before the join would raise the store's position, and could hide a rollback.
+TEST_F(LayerRepair, ReleaseChangesNoLabelBeforeTheJoin) {
+  const SimSnapshot& snapshot = take_snapshot();
+  ServerNode& server = cluster.get_server(1);
+  const auto get_label = [&] {
+    std::string label;
+    server.get_role().get_store()->visit_disk_labels(
+        [&](DiskId, std::string_view stored) { label = stored; });
+    return label;
+  };
+  cluster.run_for(3s);
+  const std::string label = get_label();
+  cluster.crash_and_evict(1);
+  delete_snapshot(snapshot);
+  // It reaches only etcd.
+  for (const auto& node : cluster.get_nodes()) {
+    cluster.get_network().block_both_ways({"server-1", node->get_name()});
+  }
+  server.start();
+  cluster.run_for(1500ms);
+  ASSERT_FALSE(cluster.get_map().servers(1).is_up());
+  EXPECT_EQ(get_label(), label);
+  cluster.get_network().heal_all();
+  return_home_server(1);
+  EXPECT_NE(get_label(), label);
+}
+
 TEST_F(LayerRepair, SealPassesAReplayThatOnlyOneCopyHasAnswered) {
   ASSERT_TRUE(disk->write_range(get_block(1)));
   set_needs_tombstones();

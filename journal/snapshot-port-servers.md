@@ -57,13 +57,56 @@ The archive erased a tombstone only beneath data. A block that is written and tr
 The reason was that two copies may zero a sector in different layers, and a synchronization erased the copy's tombstone before it stored the source's.
 It now stores the source's first, in the same log, so a confirmed tombstone may hide another. No test reaches a failure between those two steps.
 
+## What the tests can find
+
+Each rule was removed in turn, by an uncommitted patch. The tests are those of `layer_test.cc` and `layer_repair_test.cc`. Most were written after the rule.
+
+| Removed | Failed tests |
+| --- | --- |
+| a hidden write is not lacked | 2 |
+| a visible write of a released layer is lacked | 1 |
+| a zeroing is lacked over the data of a lower layer | 4 |
+| it is not lacked over zeros | 2 |
+| a tombstone is offered for a hole above a lower layer | 2 |
+| a declined offer does not repeat the page | 1 |
+| a gap ends a run of tombstones | 5 |
+| fences carry the nearest ancestor | 1 |
+| a reader's revocation ends with its layer | 1 |
+| no label changes before the join | 1 |
+| the scrubber reads every layer | 1 |
+| an answered replay does not hold a seal | 1 |
+| the manager seals an abandoned layer | 1 |
+| a sealed write in doubt hides data | 1 |
+| a confirmed tombstone hides a tombstone | 1 |
+| a catch-up confirms a write; a copy respects the watermark | 1; 1 |
+
+No test covers the saved sequence number's wait for the labels, or a label above 48 KiB.
+
+At 3141c54b, 3,324 of 3,324 seeds passed:
+
+| First seed | Count | Kind |
+| --- | --- | --- |
+| 500,002,000 | 1,500 | format 1 |
+| 900,001,000 | 700 | format 1, planned restarts |
+| 1,500,001,000 | 700 | format 2 |
+| 1,900,001,000 | 400 | format 2, planned restarts |
+| 2,500,000,000 | 24 | 33 to 40 servers |
+
+They had 22,994 snapshots, 12,577 deletions, 4,985 clones, 156 rollbacks to a snapshot, 5,252 merges, 3,329 migrations, 647 restores and 706 groups with an
+accepted loss. Each of those restores uses a backup from the moment of the loss; only directed tests have older ones.
+
+## Cost
+
+In the simulator, where devices are the bottleneck, reads and writes kept 100% and 95% of their speed with 100 snapshots, and 100% and 98% with ten
+generations of clones (one run each). The CPU time of a request was not measured, with or without layers.
+
 ## The archive's tests
 
 Two tests wrote over an unacknowledged write on one connection. Such a write now waits, so they use a second connection. One bounded the bytes that a deletion writes
 at 64 KiB, to show that no data moves, and now measured 72 KiB. It counts the stored guest sectors instead.
 
 `BootOf500ClonesBreaksNoReservation` passed in the archive, and fails now (SNAP-2): 66 of 145 windows miss, down to 70%. With 500 ordinary disks
-in place of the clones, 64 of 156 miss, down to 76%, so layers are not the cause. The floor for unreserved disks (QOS-20) is the first guess, and was not tested.
+in place of the clones, 64 of 156 miss, down to 76%, so layers are not the cause. The boot takes 11 s of the surplus, so its requests probably become overdue, as in QOS-20. That was not tested.
 
 ## Open
 

@@ -73,3 +73,8 @@ Cores of 8, per machine, from 22 to 42 s at the full rate. "Other" is the tunnel
 
 A wrong guess: `reservation_scale` fell to 0.55, which looked like a controller that throttled everyone. It only describes the unmet flows.
 Another: the first report showed 1.5 cores of each host "on disk". The kernel counts a wait in io_uring as iowait.
+
+## The second question
+
+Leaves of slow servers, ordered replies and the buffer pool have been built since, against simulated slow servers and on one machine. Only these machines have the real tail: a hypervisor that takes up to half of a server's time, in bursts.
+Do the leaves remove it? The old and new builds must alternate on the same machines, because another set has other slow ones.

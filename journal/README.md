@@ -37,6 +37,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Revoking keys](key-revocation.md)
 - [192 servers](large-pools.md)
 - [Latency histograms and the diagnosis of a disk](latency-histograms.md)
+- [Layers: the data plane of snapshots and clones](layers.md)
 - [A path that a stored domain can keep](libvirt-hook.md)
 - [The limiter](limiter.md)
 - [Live migration](live-migration.md)
@@ -82,6 +83,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Evicting a slow server](slow-server-eviction.md)
 - [Several slow servers at once](slow-server-leaves.md)
 - [The control plane of snapshots](snapshot-catalog.md)
+- [Layers on the servers: the port from the archive](snapshot-port-servers.md)
 - [Porting the control plane of snapshots](snapshot-port.md)
 - [Speed after the new rate control](speed-after-rate-control.md)
 - [The store's index and its restart time](store-index-and-restart.md)
@@ -104,6 +106,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [An audit that shares nothing with the system](audit.md)
 - [Baseline](baseline.md)
 - [Cases without a fix](cases-without-a-fix.md)
+- [Earlier runs on many machines](earlier-runs-on-many-machines.md)
 - [Exceptions to the promises, and contradictions between the documents](exceptions-to-the-promises.md)
 - [Verdicts on the faults that were known but not shown on processes](known-but-not-shown.md)
 - [Causes of the open bugs that were found after the first list](open-finds.md)

@@ -78,3 +78,37 @@ Another: the first report showed 1.5 cores of each host "on disk". The kernel co
 
 Leaves of slow servers, ordered replies and the buffer pool have been built since, against simulated slow servers and on one machine. Only these machines have the real tail: a hypervisor that takes up to half of a server's time, in bursts.
 Do the leaves remove it? The old and new builds must alternate on the same machines, because another set has other slow ones.
+
+## The table again, at 0673f936
+
+The runs came in this order, on a second set of machines: the new build at the full rate, f2b0da5 at the full rate, the new build at half of it. Each is one run, and plain TCP was not measured again.
+
+| | New, full rate | f2b0da5, full rate | New, half rate |
+| --- | --- | --- | --- |
+| device units/s in the storm, of 1,200,000 or 576,000 | **829,000 (69.5%)** | 960,000 (80.4%) | 509,000 (88.8%) |
+| times the least time | 1.44 | 1.24 | 1.13 |
+| reservation windows met | **24.0%** | 28.6% | 70.1% |
+| P1, P2, P4 | held | held | held |
+| longest stall; that of a reserved disk after the kill | **10.03 s**; 4.2 s | 7.7 s; 3.0 s | **15.2 s**, in the prefill; 5.5 s |
+| runs of missed windows with an event | 468 of 468 | 723 of 723 | **316 of 317** |
+| leaves or evictions of running servers | 12 | 4 | 5 |
+| *Seconds until half, 90% and the last had finished* | | | |
+| servers are up and measured | 4.0, 4.0, 5.8 | 3.2, 4.7, 4.7 | 2.9, 2.9, 2.9 |
+| hosts are connected | 5.8, 8.8, 8.8 | 6.1, 6.1, 6.1 | 4.6, 4.6, 4.6 |
+| a machine's disks are attached | 18.8, 19.1, 19.3 | 12.5, 12.7, 12.9 | 12.0, 12.9, 13.1 |
+| a server's last rebuild or catch-up, from the kill | 26, 45, over 45 | 6.3, 20, 24 | 20, 21, 21 |
+| a host has drained and read back | 6.2, 6.4, 8.4 | 6.1, 6.4, 6.7 | 5.8, 6.1, 6.9 |
+| *Single requests in the agent, in ms* | | | |
+| read; write, p50 and p99 | 10.7, 104; 29.9, 749 | 12.6, 74; 29.1, 386 | 11.4, 69; 26.9, 262 |
+| mean write: in the host, the network, the server | 15.0, 23.1, 34.1 | 9.1, 18.8, 29.7 | 13.7, 14.9, 21.3 |
+| *Cores of 8: flowdisk computes, flowdisk in the kernel, other, stolen, idle* | | | |
+| the most idle 90% of the servers | 0.50, 0.34, 1.79, 1.41, 3.95 | 0.52, 0.37, 1.96, 1.11, 4.02 | 0.38, 0.30, 1.64, 1.27, 4.40 |
+| the other servers | 0.42, 0.31, 1.26, 3.26, 2.75 | 0.41, 0.31, 1.28, 3.31, 2.67 | 0.27, 0.24, 1.05, 3.58, 2.86 |
+| the most idle 90% of the host machines | 0.54, 0.42, 1.11, 1.44, 4.03 | 0.60, 0.46, 1.22, 1.36, 3.86 | 0.34, 0.31, 0.96, 1.69, 4.40 |
+| the servers' drives are busy | 81% | 84% | 84% |
+
+**The answer is no: the new build was worse,** although the simulator's slow servers had gone from 89% to 100% of the windows. The leaves find the right servers: those with the most stolen time.
+But most of them return within 5 to 12 s, still slow, and the pool is never without a catch-up. The hypervisor also took a quarter more from the typical server in the new build's run, so one pair of runs does not give the size of the loss.
+[Leaves at full size](leaves-at-full-size.md) examines the record.
+
+**What stands in the way** is still the wait for a few servers, and now the cost of moving them in and out. The speed work did not show here: a server uses the same 0.85 cores, because its savings are for a saturated loop, and this one sleeps between requests.

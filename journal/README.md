@@ -114,6 +114,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
 - [Review of the checks that changed after f2b0da5](review-of-checks-in-0.3.0.md)
 - [Review of the fixes for data loss and outages](review-of-safety-fixes.md)
+- [Review of the assumptions that three fixes added to the fault model](review-of-the-fault-model.md)
 - [Review of the fixes of lost data and wrong answers in 0.3.0](review-of-the-fixes-of-0.3.0.md)
 - [Review of the recorder's check of freed space](review-of-the-freed-space-check.md)
 - [Review of two changed checks of the recorder](review-of-the-recorder-checks.md)

@@ -44,6 +44,8 @@ From reading. No CPU time and no migration pause was measured.
 
 ## What remains
 
+A [review](review-of-the-fault-model.md) lists parts of this as the open bugs STALE-23 and STALE-24.
+
 - A host that loses its memory within a second of the servers, or is silent while another takes its disk, leaves [no witness](../docs/protocol.md#an-undetectable-rollback). A shorter tick would shrink that second, and only
   a durable write before each acknowledgement would remove it. A host counts as silent if its report misses the 2.2 s for which its successor waits for the leases.
 - The log drops its oldest writes at 262,144, which needs an outage of etcd.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Commit b3f019b had working [layers](layers.md). Since it branched, the servers had gained rollback repair, write replay, the tombstone
+Commit b3f019b, [the archive](archived-tree.md), had working [layers](layers.md). Since it branched, the servers had gained rollback repair, write replay, the tombstone
 sweep, saved revocations and accepted losses. Each of them assumes that a hole reads as zeros, or that a confirmed extent stays until it is
 overwritten. With layers neither holds, and a textual merge shows no conflict in most of those places. So the port started from today's
 files, and went through every caller of `visit_extents` and every use of `kMaxDiskBytes`.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Commit b3f019b had working snapshots, and [its design](snapshot-catalog.md) was sound. Since its base, main has gained the replay log, deferred
+Commit b3f019b, [the archive](archived-tree.md), had working snapshots, and [its design](snapshot-catalog.md) was sound. Since its base, main has gained the replay log, deferred
 repairs, NBD connections that outlive their agent, migration epochs, and the guards of a metadata restore. A three-way merge compiles without
 any of these meeting a snapshot, so each feature was added by hand to main's files. This entry lists the places where the two disagreed. Options that are not in bold
 were rejected on paper.

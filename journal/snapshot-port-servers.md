@@ -92,8 +92,9 @@ At 3141c54b, 3,324 of 3,324 seeds passed:
 | 1,900,001,000 | 400 | format 2, planned restarts |
 | 2,500,000,000 | 24 | 33 to 40 servers |
 
-They had 22,994 snapshots, 12,577 deletions, 4,985 clones, 156 rollbacks to a snapshot, 5,252 merges, 3,329 migrations, 647 restores and 706 groups with an
-accepted loss. Each of those restores uses a backup from the moment of the loss; only directed tests have older ones.
+Those had 22,994 snapshots, 12,577 deletions, 4,985 clones, 156 rollbacks to a snapshot, 5,252 merges, 3,329 migrations, 647 restores and 706 groups with an
+accepted loss. Each of those restores uses a backup from the moment of the loss; only directed tests have older ones. At aabd33b9, 3,000 more seeds passed: 1,500 from
+600,000,000, 600 from 950,000,000 and 900 from 1,600,000,000. The goal of 50,000 was not run.
 
 ## Cost
 

@@ -84,7 +84,7 @@ The same code takes about five times as long as at saturation. Cold caches are t
 - **An own TLS record layer** (e1a6f96b). OpenSSL does the handshake and exports the traffic secrets, as for kernel TLS. libgcrypt encrypts without a copy or a lock. It passes tests against OpenSSL's record layer,
   and is the only option that saved CPU time everywhere: 9% at light load, and 18 to 25% in the other jobs. It was rejected as cryptographic code of our own in front of customers' data.
   OpenSSL 3.0 spends that time on parameter lookups, allocations and copies for each record, which its API cannot avoid.
-- **Another allocator** gains 7 to 14% of saturated reads, and nothing at light load. The index's memory estimate and `RLIMIT_DATA` rest on glibc's chunk sizes, and that was not measured again. A replaced `operator new` with
+- **Another allocator** gains 7 to 14% of saturated reads, and nothing at light load. Each, preloaded with its defaults, fails two of the three reproductions of SPACE-3 and SPACE-34, which limit a server's memory. With jemalloc and tcmalloc, servers end in `bad_alloc`. A replaced `operator new` with
   a larger cache (in e1a6f96b) keeps those sizes. It gave 93 (90-104) against 84 (78-111) on a busy machine, together with two other changes, and was rejected as plumbing of our own.
 - **Pooled jobs, prefetching of a connection's state, and fewer checks for maintenance** (f1d7f558) stayed within the ranges. The allocator's share fell only from 11 to 9%.
 - **No round trip for write credit** was not built. Only surplus writes during a backlog, and a link's first large ones, ask for credit. Without it, `large-writers/server-network` meets 19% of its windows ([ablation](rate-control-removals.md)).
@@ -93,7 +93,7 @@ The same code takes about five times as long as at saturation. Cold caches are t
 
 The logic thread still takes 7 us per read against a goal of 4, and is the limit: the server uses 4 of its 6 cores. Its profile is flat. Of a read, 24% are the store, mostly index lookups;
 29% session checks, the map and the scheduler; 16% the hand-over of sockets; and 11% the allocator. A cache line takes 220 ns to pass from one of this machine's cores to another and be seen there.
-In the order of their estimated gain: threads that own their connections and pass flat batches (15%), another allocator (10%, measured), one index lookup per request, and a flat table of groups (`find_member` alone has 2 to 7%).
+In the order of their estimated gain: threads that own their connections and pass flat batches (15%), another allocator within the memory limit (10%, measured), one index lookup per request, and a flat table of groups (`find_member` alone has 2 to 7%).
 Beyond that, a machine needs several servers.
 
 ## Wrong guesses

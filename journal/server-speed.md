@@ -31,7 +31,22 @@ The price is one more crossing of threads in the latency, and data that is read 
 
 ## Results
 
-FINAL_RESULTS
+4b9c74cd against the release 004b6fa, three alternating runs of 3 s on an idle machine of 32 cores. The commits between them also hold snapshots and changes of the index.
+
+| Job | Build | Units/s | p50; p99, ms | CPU us per unit | Of that, logic thread |
+| --- | --- | --- | --- | --- | --- |
+| 8 KiB reads | 004b6fa | 98,700 (96,300-98,900) | 8.4; 22.0 | 30.7 (30.5-31.6) | 9.9 |
+| | 4b9c74cd | 131,700 (125,900-139,700) | 5.9; 12.0 | 33.6 (30.6-34.1) | 7.5 |
+| mix | 004b6fa | 165,400 (163,600-174,200) | 17.0; 27.4 | 17.4 (17.1-17.5) | 6.0 |
+| | 4b9c74cd | 208,800 (204,900-228,400) | 12.9; 23.0 | 20.5 (20.2-20.7) | 4.6 |
+| mix at a machine's target rate | 004b6fa | 75,000 | 0.93; 6.3 | 25.8 (25.7-26.9) | 12.2 |
+| | 4b9c74cd | 75,000 | 0.96; 5.7 | 29.2 (28.8-33.0) | 12.4 |
+| 8 KiB, 45% writes, light load | 004b6fa | 7,000 | 0.20; 11.8 | 79 (76-79) | 76 |
+| | 4b9c74cd | 7,000 | 0.25; 2.5 | 98 (80-98) | 88 |
+
+**Both goals are missed:** 1.33 times the release for reads instead of 2, and 1.26 for the mix instead of 1.8. The server is at 54 and 47% of the roofline.
+CPU time per unit is **higher** in every job. At light load two of three runs were 25% worse, of which over half is on the logic thread. That was not traced: the comparison of f2b0da5 with f1d7f558 below does not show it,
+so it may come from later commits, or from the compaction that follows the larger volume of writes in the preceding jobs.
 
 ### Each step
 

@@ -57,16 +57,17 @@ Steering stays as it was, and reads are not hedged. **The goal of 100% at 85% re
 - **The random factor is needed in a large pool,** against the ablation's finding with 4 to 16 servers. The likely reason is that a host hears from each of 96 servers only every 25 ms, and acts on older loads. A factor below 4 was not tried.
 - **A wrong guess:** that a third of the pool would rank the options as the whole does. Each seed also differs by whether a server leaves, which costs more than any option gains.
 
-## Two mechanisms are gone
+## Two mechanisms that can probably go
 
 An ablation at 004b6fa had found no effect of these, but had no run with 400 hosts. Those runs are in [the fleet's entry](local-fleet.md#results).
 Without both, three `fast/device/*` cases and two `400-hosts/*` cases met every window, at a utilization of 97% or more. All of these runs also had the steering of a16fa28.
 Whether the removal costs the 1.6 points in the table above, or the later tree does, was not separated.
+The removal is therefore only in the history, in commit 31da889. With the present steering, about 120 of the rate tests ran on it and passed.
 
-| Mechanism | Why it is not needed |
+| Mechanism | Why it seems unnecessary |
 | --- | --- |
-| The floor grew from 7 to 50% with the deadline lag while jobs were overdue. | The critical rate gives overdue jobs the same 50%, when they need it. |
-| A budget tolerated a queue in the device of up to a quarter of a disk's latency bound. | The headroom signal already allows any delay that the disks absorb. |
+| The floor grows from 7 to 50% with the deadline lag while jobs are overdue. | The critical rate gives overdue jobs the same 50%, when they need it. |
+| A budget tolerates a queue in the device of up to a quarter of a disk's latency bound. | The headroom signal already allows any delay that the disks absorb. |
 
 ## The cause of such misses
 

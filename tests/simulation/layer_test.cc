@@ -10,6 +10,7 @@
 #include "sim/cluster/dirty_bitmap_client.h"
 #include "sim/cluster/snapshot_model.h"
 #include "sim/cluster/stored_data.h"
+#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -354,6 +355,18 @@ TEST(LayerSpace, FullPoolRefusesToOverwriteWhatASnapshotHoldsUntilItsDeletion) {
   cluster.run_for(3s);
   EXPECT_TRUE(disk.write_range(kWholeDisk));
   expect_intact_copies(cluster);
+}
+
+TEST(LayerSpace, FullPoolAcceptsTheFirstOverwriteAfterASnapshot) {
+  SimCluster cluster({.device_bytes = 16 * kMiB});
+  SnapshotModel model(cluster);
+  SimDisk& disk = cluster.add_disk({.size_bytes = 64 * kMiB});
+  ASSERT_TRUE(disk.write_range(get_block(0)));
+  model.take_snapshot(disk);
+  for (uint64_t offset = kMaxFragmentBytes; offset < disk.get_size(); offset += kMaxFragmentBytes) {
+    disk.write_range({offset, kMaxFragmentBytes});
+  }
+  expect_unless_open_bug("SNAP-3", disk.write_range(get_block(0)), testing::IsTrue());
 }
 
 /// Has the identity of host 0, whose agent has stopped, and talks to server 0 directly.

@@ -9,6 +9,7 @@
 #include "frontend/request.h"
 #include "sim/runtime/process.h"
 #include "sim/runtime/write_access_store.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::frontend {
 namespace {
@@ -350,6 +351,25 @@ TEST(WriteAccess, NoFormerWriterOfAProcessCanWriteAfterAmbiguousReconnections) {
     EXPECT_FALSE(agent.write_sector(agent.connect_nbd(process)));
     EXPECT_TRUE(agent.write_sector(agent.connect_nbd(process)));
   }
+}
+
+TEST(WriteAccess, UnidentifiedWriterThatReconnectsAfterANewClientOfItsUserHasLostIt) {
+  Agent agent;
+  ASSERT_TRUE(agent.write_sector(agent.connect_nbd(kPattern)));
+  agent.restart();
+  TestClient& new_client = agent.connect_nbd(kPattern);
+  ASSERT_TRUE(agent.write_sector(new_client));
+  TestClient& reconnection = agent.connect_nbd(kPattern);
+  sim::expect_unless_open_bug("VM-59", agent.write_sector(reconnection), testing::IsFalse());
+}
+
+TEST(WriteAccess, WriterThatReconnectsAloneKeepsItAlthoughItsProcessHadAFormerWriter) {
+  Agent agent;
+  ASSERT_TRUE(agent.write_sector(agent.connect_nbd("vm")));
+  ASSERT_TRUE(agent.write_sector(agent.connect_nbd("vm")));
+  agent.restart();
+  sim::expect_unless_open_bug("VM-60", agent.write_sector(agent.connect_nbd("vm")),
+                              testing::IsTrue());
 }
 
 TEST(WriteAccess, KilledClientOfAPatternDoesNotLockOutTheNextOne) {

@@ -107,8 +107,10 @@ The runs came in this order, on a second set of machines: the new build at the f
 | the most idle 90% of the host machines | 0.54, 0.42, 1.11, 1.44, 4.03 | 0.60, 0.46, 1.22, 1.36, 3.86 | 0.34, 0.31, 0.96, 1.69, 4.40 |
 | the servers' drives are busy | 81% | 84% | 84% |
 
-**The answer is no: the new build was worse,** although the simulator's slow servers had gone from 89% to 100% of the windows. The leaves find the right servers: those with the most stolen time.
-But most of them return within 5 to 12 s, still slow, and the pool is never without a catch-up. The hypervisor also took a quarter more from the typical server in the new build's run, so one pair of runs does not give the size of the loss.
-[Leaves at full size](leaves-at-full-size.md) examines the record.
+**The answer is no:** the leaves did not remove the tail, although the simulator's slow servers had gone from 89% to 100% of the windows. They find the right servers: those with the most stolen time.
+But most of those return within 5 to 12 s, still slow, and the pool is never without a catch-up.
 
-**What stands in the way** is still the wait for a few servers, and now the cost of moving them in and out. The speed work did not show here: a server uses the same 0.85 cores, because its savings are for a saturated loop, and this one sleeps between requests.
+The first reading of this table was that the new build is worse. The pair cannot rank them: a burst of stolen time fell before the scored storm in one run, and inside it in the other.
+From 10 to 60 s, at equal stolen time, the new build carried 855,000 units/s and the old one 893,000. [Leaves at full size](leaves-at-full-size.md) examines the record.
+
+**What stands in the way** is still the wait for a few servers, and now the cost of moving them in and out. The speed work did not show here: a server uses the same 0.85 cores. Probably its savings need a saturated loop, and this one sleeps between requests.

@@ -2,7 +2,7 @@
 
 The fixes of [STALE-22](STALE-22-replay-log-ends-with-leader.md), [VM-54](VM-54-ambiguous-reconnections.md) and [VM-58](VM-58-overtaken-read.md) removed their rows from the
 known issues, and each added assumptions to the [fault model](../docs/protocol.md#fault-model). This model-labelled review is independent of those changes.
-It compares f2b0da5 with aabd33b9, and is from reading alone: no case below was reproduced, and the new rows have no test yet.
+It compares f2b0da5 with aabd33b9, and is from reading alone: the review reproduced no case. `tests/simulation/replay_log_loss_test.cc` has since given a stale read for STALE-24 and for each of the three cases of STALE-23.
 
 An assumption is a **limit** if two histories give every reachable node the same input, and the promises require different replies. If a node that still runs has the missing
 information, or could have kept it, the assumption is an **open bug**, however rare. [STALE-21](STALE-21-replay-log-ends-with-agent.md) made that mistake before.

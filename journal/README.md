@@ -38,6 +38,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [192 servers](large-pools.md)
 - [Latency histograms and the diagnosis of a disk](latency-histograms.md)
 - [Layers: the data plane of snapshots and clones](layers.md)
+- [Leaves at full size](leaves-at-full-size.md)
 - [A path that a stored domain can keep](libvirt-hook.md)
 - [The limiter](limiter.md)
 - [Live migration](live-migration.md)
@@ -69,6 +70,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Trim, write-zeroes and block status](range-requests.md)
 - [Rate control of release d64d0fd, as measured](rate-control-at-d64d0fd.md)
 - [What each mechanism of rate control gains](rate-control-removals.md)
+- [Reads beside servers that run in bursts: neither hedging nor other steering pays](read-steering.md)
 - [Overwrites in a full pool, and room for a rebuild](rebuild-reserve.md)
 - [Recoverable deletion, and who changed a disk](recoverable-deletion.md)
 - [A store with damage in every segment refused its repairs](repairs-in-an-exhausted-log.md)

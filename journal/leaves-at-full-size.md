@@ -83,6 +83,7 @@ Consecutive seconds are not independent, and a machine with more work loses more
 1. **One pair of runs cannot rank the commits.** The phase of the noise explains most of the difference. The remaining 6 to 11% in quieter seconds fit the returns, and the capacity that nine absent servers no longer contribute: with 89% reserved, 87 servers are at 98%.
 2. **Servers return early because their recovery is judged without load.** An idle machine that loses three cores answers its probes within 100 ms. The probation of 5 s tests only the device.
    The trial delay of 32 s is meant for this case, but `has_proved_recovery` skips it if the device was named, or after a single fast network probe. `name_slow_resource` names the device whenever the server is not starved and the network takes under half of the probe.
+   The timers also understated the pauses: server-23 reported late timers for 0.7% of the time while it lost 3.8 cores, so the rule against frequent pauses did not keep it out.
    The rejoin delays of 2 and 4 s run during the probation, so only the third leave is longer.
 3. **The pause after a return is probably the copy of the fences.** The map sends writes to the returned server at once, and it answers `kRetryLater` until it has the group's fences. Each of up to 32 sources sends those of all 12,000 disks,
    and the logic thread adopts up to 384,000 entries. The simulator charges no time for that, and its pools have few disks.

@@ -15,6 +15,8 @@ constexpr Duration kGrantValidity = 3 * kGrantRefreshInterval;
 /// A smaller relative change of a grant waits for the refresh. It is half of the 10% by which equal
 /// flows may differ.
 constexpr double kGrantTolerance = 0.05;
+/// A steady rate varies by less than this from one report to the next.
+constexpr double kRiseFactor = 1.25;
 
 bool is_close(double value, double reference) {
   return std::abs(value - reference) <= kGrantTolerance * reference;
@@ -42,6 +44,12 @@ std::vector<double> estimate_server_capacities(const PoolMonitor& pool) {
   return capacities;
 }
 
+/// The average needs over a second to follow a rise, in which the grants would hold the rate down.
+double get_present_rate(const RateMeter& meter) {
+  return meter.get_latest_rate() > kRiseFactor * meter.get_rate() ? meter.get_latest_rate()
+                                                                  : meter.get_rate();
+}
+
 /// Returns the device units per second that the servers can give to clients, or nothing if none is
 /// saturated. They count as one resource, because reads move between them. A server with room
 /// counts with its present rate: only the saturated ones show whether it could get more.
@@ -56,7 +64,7 @@ std::optional<double> sum_server_budgets(const PoolMonitor& pool) {
     const double units = activity.report->budget_units();
     const bool has_budget = std::isfinite(units) && units > 0;
     budget += has_budget ? std::max(0.0, units - activity.background_rate.get_rate())
-                         : activity.client_rate.get_rate();
+                         : get_present_rate(activity.client_rate);
     is_saturated |= has_budget;
   }
   return is_saturated && budget > 0 ? std::optional(budget) : std::nullopt;

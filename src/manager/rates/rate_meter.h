@@ -30,7 +30,8 @@ class RateMeter {
     const uint64_t increase = has_sample_ ? get_increase(count_, count) : 0;
     if (has_sample_) {
       const double weight = get_sample_weight(now - time_, time_constant_);
-      rate_ = std::lerp(rate_, increase / to_seconds(now - time_), weight);
+      latest_rate_ = increase / to_seconds(now - time_);
+      rate_ = std::lerp(rate_, latest_rate_, weight);
     }
     increase_time_ = increase > 0 ? now : increase_time_;
     has_sample_ = true;
@@ -40,6 +41,8 @@ class RateMeter {
   }
 
   double get_rate() const { return rate_; }
+  /// Between the two latest samples.
+  double get_latest_rate() const { return latest_rate_; }
   Time get_last_increase_time() const { return increase_time_; }
 
  private:
@@ -49,6 +52,7 @@ class RateMeter {
   Time increase_time_ = Time::min();
   uint64_t count_ = 0;
   double rate_ = 0;
+  double latest_rate_ = 0;
 };
 
 }  // namespace flowdisk

@@ -20,7 +20,9 @@ constexpr double kFrozenTimeShare = 0.5;
 constexpr double kPausedTimeShare = 0.25;
 /// The mean latency that a disk with 64 requests in flight can afford at 2,000 IOPS.
 constexpr Duration kMaxPauseWait = 32ms;
-/// A loop that its own work makes late runs for 60% of the time or more.
+/// A loop that its own work makes late runs for this share of the time or more.
+constexpr double kSaturatedCpuShare = 0.6;
+/// Well below `kSaturatedCpuShare`.
 constexpr double kStarvedCpuShare = 0.25;
 /// A late server's probes take this many times as long as its peers'.
 constexpr double kLatencyFactor = 4;
@@ -173,6 +175,10 @@ double get_latency(const pb::SpeedReport& report) {
 
 bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
   return has_late_timers(own, peers, kStarvedTimeShare);
+}
+
+bool is_cpu_saturated(const pb::SpeedReport& own, const pb::SpeedReport& peers, double cpu_share) {
+  return is_starved(own, peers) && cpu_share >= kSaturatedCpuShare;
 }
 
 pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports) {

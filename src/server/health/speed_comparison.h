@@ -57,5 +57,8 @@ bool has_frequent_pauses(const pb::SpeedReport& own, const pb::SpeedReport& peer
 bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity);
 /// Returns true if the server's timers are overdue for most of the time, unlike its peers'.
 bool is_starved(const pb::SpeedReport& own, const pb::SpeedReport& peers);
+/// Returns true if the event loop's own work makes its timers overdue. This ends with the load,
+/// even if the CPU stays slow. `cpu_share` is as in `diagnose_starvation`.
+bool is_cpu_saturated(const pb::SpeedReport& own, const pb::SpeedReport& peers, double cpu_share);
 
 }  // namespace flowdisk

@@ -118,6 +118,7 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     }
     report.set_slowness(slowness->reason);
     was_device_slow_ = slowness->is_device;
+    was_cpu_saturated_ = is_cpu_saturated(report.speed(), median, meter_.get_cpu_share());
     has_device_collapsed_ = slowness->is_collapse;
     if (was_device_slow_ && has_inherited_eviction_) {
       peak_capacity_ = std::max(peak_capacity_, median.device_capacity());

@@ -20,10 +20,11 @@ class SpeedMonitor {
   /// Returns when this server was last much slower than its peers. Without load, only a slow device
   /// or a long delay shows.
   Time get_slow_time() const { return slow_time_; }
-  /// Returns true if the device was the cause, which the probation tests, or if the
-  /// network and CPU have been as fast as ever since `get_slow_time()`.
+  /// Returns true if the device was the cause, which the probation tests, or if the network has
+  /// been as fast as ever since `get_slow_time()`. A round trip does not measure the CPU's speed.
   bool has_proved_recovery() const {
-    return was_device_slow_ || meter_.get_network_probe().get_fast_reply_time() > slow_time_;
+    return was_device_slow_ ||
+           (!was_cpu_saturated_ && meter_.get_network_probe().get_fast_reply_time() > slow_time_);
   }
   /// See `Slowness::is_collapse`, for the latest request for an eviction.
   bool has_device_collapsed() const { return has_device_collapsed_; }
@@ -49,6 +50,8 @@ class SpeedMonitor {
   double mean_latency_seconds_ = 0;
   /// `Slowness::is_device` of the latest request for an eviction.
   bool was_device_slow_ = false;
+  /// `is_cpu_saturated` at the same request.
+  bool was_cpu_saturated_ = false;
   bool has_device_collapsed_ = false;
   /// This process has been out for slowness that it did not find itself, so `peak_capacity_` may be
   /// the speed of a degraded device.

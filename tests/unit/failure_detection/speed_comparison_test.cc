@@ -158,6 +158,13 @@ TEST_F(SpeedComparison, ASaturatedEventLoopIsNoSlowDevice) {
   EXPECT_FALSE(diagnose_slowness(own, peers, peak_capacity).value_or(Slowness{}).is_device);
 }
 
+TEST_F(SpeedComparison, ACpuIsSaturatedOnlyIfALateEventLoopRunsForMostOfTheTime) {
+  EXPECT_FALSE(is_cpu_saturated(own, peers, 1));
+  own.set_late_time_share(0.95);
+  EXPECT_TRUE(is_cpu_saturated(own, peers, 1));
+  EXPECT_FALSE(is_cpu_saturated(own, peers, 0.3));
+}
+
 TEST_F(SpeedComparison, AProcessWithoutCpuTimeIsStarvedIfItIsLateForOverHalfOfTheTime) {
   own.set_late_time_share(0.45);
   EXPECT_FALSE(diagnose_starvation(own, peers, 0.1));

@@ -353,6 +353,26 @@ TEST_F(JitteryNetwork, ARecoveredDeviceReturnsWithoutATrialDelay) {
   expect_promises();
 }
 
+/// A slow CPU adds under a third to a round trip.
+class HighLatencyNetwork : public EvictionTest {
+ protected:
+  HighLatencyNetwork() : EvictionTest({.network = {.latency = {20ms, 20ms}}}) {}
+};
+
+TEST_F(HighLatencyNetwork, ASaturatedCpuReturnsOnlyAfterTheTrialDelay) {
+  for (int index = 0; index < 4; ++index) {
+    start_writer(300);
+  }
+  cluster.run_for(3s);
+  cluster.get_simulation().set_cpu_options("server-1", {.speed = 0.002});
+  ASSERT_TRUE(wait_until_evicted(10s));
+  EXPECT_FALSE(wait_until_up(30s));
+  expect_eviction("its CPU is too slow");
+  cluster.get_simulation().set_cpu_options("server-1", {});
+  EXPECT_TRUE(wait_until_up(15s));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 TEST_F(EvictionTest, ARestartGivesASlowDeviceOneTrialSlow) {
   start_writer(1600);
   cluster.run_for(2s);

@@ -24,6 +24,7 @@ That is within a third of the shortest, so it counted as a recovery. Seeds 2 to 
 | A benchmark of the CPU without load | Not built. It needs a baseline that survives frequency scaling. |
 | After an eviction with a saturated CPU, every return is a trial | Chosen. A process that gets no core still shows its recovery without load, and returns as before. |
 
+`HighLatencyNetwork.ASaturatedCpuReturnsOnlyAfterTheTrialDelay` makes every probe fast enough, and fails without the change. With it, `cpu40` misses no window.
 A saturated server whose CPU recovers at once now stays out for 32 s at first, instead of at least 7 s.
 A process that a quota holds between 25 and 60% of a core can still return on one fast probe; that case was not run.
 

@@ -117,7 +117,7 @@ PROFILES = {
         long_share=0,
         server_size="128M",
     ),
-    "slow": dict(faults="short_pauses,short_pauses,slow,leave,kill,host_doubt,host_kill", pause=3),
+    "slow": dict(faults="short_pauses,slow_failure,slow_failure,leave,host_doubt,host_kill", pause=3),
     "snapshots": dict(
         faults=LEAVE_FAULTS + ",kill,pause,chain,double,crash,wipe,drain,host_kill,host_pause,"
         "host_doubt,host_cut,manager,etcd",
@@ -227,7 +227,7 @@ def start_pool(pool, options):
             pool.released_nodes.add(node["name"])
         pool.start_node(node["name"])
     pool.run_command("wait", "--timeout", 60, check=True)
-    if "snapshot" in options.actions:
+    if "snapshot" in options.actions and not is_released:
         pool.run_command("snapshot", "enable", check=True)
     return shape
 

@@ -9,6 +9,10 @@ import subprocess
 import time
 from typing import TYPE_CHECKING, Callable
 
+import numpy
+
+from transports import STAMP_MAGIC
+
 if TYPE_CHECKING:
     from fault_injector import FaultInjector
 
@@ -152,6 +156,36 @@ def inject_short_pauses(injector: "FaultInjector", servers: list[str], rng: rand
             time.sleep(rng.uniform(0, 0.1))
 
 
+def inject_slowness_with_failure(
+    injector: "FaultInjector", servers: list[str], rng: random.Random
+) -> None:
+    """One or two devices are slow until their servers can be on leave. Then any server fails."""
+    slow_servers = servers[: rng.randint(1, 2)]
+    with injector.record_interval("slow", slow_servers):
+        injector.pool.control_nodes("slow", *slow_servers, "--speed", rng.choice([0.03, 0.1]))
+        injector.stop_event.wait(rng.uniform(6, 12))
+        verb = rng.choice(["kill", "leave", "pause", "isolate"])
+        with injector.disable_nodes(verb, [rng.choice(servers)]):
+            injector.hold_fault(rng)
+        injector.pool.control_nodes("slow", *slow_servers, "--speed", 1)
+
+
+def inject_metadata_damage(
+    injector: "FaultInjector", servers: list[str], rng: random.Random
+) -> None:
+    """Corrupts a few sectors of commit headers, checkpoints or index runs, and restarts the server.
+    The faults must include "damage", so that no other server loses data."""
+    server = injector.damaged_server
+    with injector.disable_nodes(rng.choice(["kill", "leave"]), [server]):
+        words = numpy.memmap(injector.pool.get_storage_path(server), numpy.uint64, "r+")
+        sectors = words.reshape(-1, 64)
+        is_candidate = (sectors[:, 0] != numpy.uint64(STAMP_MAGIC)) & sectors.any(axis=1)
+        candidates = is_candidate.nonzero()[0].tolist()
+        with injector.record_interval("damage", [server]):
+            for sector in rng.sample(candidates, len(candidates) // 200):
+                sectors[sector, rng.randrange(64)] ^= numpy.uint64(1)
+
+
 def inject_version_change(
     injector: "FaultInjector", servers: list[str], rng: random.Random
 ) -> None:
@@ -175,6 +209,7 @@ def inject_version_change(
             pool.run_command("wait", "--timeout", 80, check=True)
             with injector.record_interval("finalize", []):
                 pool.run_command("upgrade", "finalize", check=True)
+                pool.run_command("snapshot", "enable", check=True)
 
 
 RESTART_FAULTS: dict[str, Callable[["FaultInjector", list[str], random.Random], None]] = {
@@ -185,5 +220,7 @@ RESTART_FAULTS: dict[str, Callable[["FaultInjector", list[str], random.Random], 
     "image": inject_image,
     "recent_image": inject_recent_image,
     "short_pauses": inject_short_pauses,
+    "slow_failure": inject_slowness_with_failure,
+    "metadata_damage": inject_metadata_damage,
     "version": inject_version_change,
 }

@@ -8,6 +8,11 @@ A model-labelled review of each changed check against its diff, independent of t
 | --- | --- | --- |
 | The history checker's allowance for `EPERM` after an ambiguous NBD reconnection (ae20ea2f) | It accepted a refusal although no other connection had written, so a VM that is locked out after a restart of its agent would have passed. An allowance also outlasted the connection that had used it up. | Both are violations, and `verify_checker.py` plants them. |
 | `ADepartingServerIsReportedAndTakesItsGroupsBackOnceItHasRecovered` (d274c508) | It runs only with a leave timeout of 0, and `slow_leave_test.cc` has no such case. | 6ce08900 runs it with leaves. |
+| The seeds' check of `ENOSPC` (3bc4e37d), new for snapshots | Any overwrite of a disk that has ever had a snapshot may fail in a full pool, also of a sector that was written after it. Seeds without snapshots are unchanged. | open with SNAP-3 |
+| The seeds' check for garbage (80bb90ca), new | Data beneath a write in doubt in the top layer may stay. The change followed two failing seeds. | open with SNAP-1, which has an expected failure |
+| `DeletionReachesAServerThatWasAwayAndFollowsLaterWrites` (80bb90ca), from the archive | It shows more exactly that no data moves, but no longer bounds the metadata that a deletion writes. That had grown beyond its bound of 64 KiB to 72 KiB, for an unknown cause. | reported |
+| `BootOf500ClonesBreaksNoReservation`, from the archive | Its misses are an expected failure. | open as SNAP-2 |
+| `ReservationsHoldWhileAPool80PercentFull` in format 2 (cfe0164f), new | It left CTest for its duration. Format 1 still runs. | |
 
 ## As strict, or stricter
 
@@ -23,6 +28,10 @@ A model-labelled review of each changed check against its diff, independent of t
 | `IsRedirectedWithinASecondOfAPathFailure` (8842f2b9) | Stricter: every stalled read of both servers, within the same second. |
 | STALE-22's tests (c7a5d4d9) | Stricter: an expected failure became a check. |
 | `SpreadsTheHandshakesOfAllHostsOverSeconds` (97bb6b24), `run_and_judge` (0c10609e) | The bounds and assertions are unchanged. |
+| `growth_test.cc` (97b2fbd8) | Two expected failures became checks. GROW-2's now uses SIGTERM, because a crash must still start a rebuild. |
+| `BlockedSourceWrite` (5ef4f5e8) | As strict: the premise is restored, and the former workload has a test of its own. |
+| `TombstonesOfABackfillingServerPurgeNothing` (bad6e13a) | As strict: the memory limit follows the new accounting, and the assertions are unchanged. |
+| `FirstReadOfARestoredGuestYieldsToAWriteOfAnotherQueue` (7bfc53da) | Stricter: it checks the replies' order and the read's data. |
 
 ## Checks that this review changed
 

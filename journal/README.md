@@ -110,6 +110,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Cases without a fix](cases-without-a-fix.md)
 - [Earlier runs on many machines](earlier-runs-on-many-machines.md)
 - [Exceptions to the promises, and contradictions between the documents](exceptions-to-the-promises.md)
+- [Independent runs against the features of 0.3.0](independent-runs-of-0.3.0.md)
 - [Verdicts on the faults that were known but not shown on processes](known-but-not-shown.md)
 - [Causes of the open bugs that were found after the first list](open-finds.md)
 - [Review of the checks that changed after d64d0fd](review-of-changed-checks.md)

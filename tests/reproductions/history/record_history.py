@@ -117,7 +117,9 @@ PROFILES = {
         long_share=0,
         server_size="128M",
     ),
-    "slow": dict(faults="short_pauses,slow_failure,slow_failure,leave,host_doubt,host_kill", pause=3),
+    "slow": dict(
+        faults="short_pauses,slow_failure,slow_failure,leave,host_doubt,host_kill", pause=3
+    ),
     "snapshots": dict(
         faults=LEAVE_FAULTS + ",kill,pause,chain,double,crash,wipe,drain,host_kill,host_pause,"
         "host_doubt,host_cut,manager,etcd",

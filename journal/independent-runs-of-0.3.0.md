@@ -16,7 +16,7 @@ says anything about latency or reservations.
 
 ## Results
 
-52 runs of the recorder, of 50 to 340 s, on ten commits from 8842f2b9 to aabd33b9: 2,466 faults, 2.5 million reads, 1.6 million writes and 9,480 writes in doubt, 31% of the requests over vhost-user.
+52 runs of the recorder, of 50 to 340 s, on seven commits from 8842f2b9 to aabd33b9: 2,466 faults, 2.5 million reads, 1.6 million writes and 9,480 writes in doubt, 31% of the requests over vhost-user.
 They had 587 snapshots, and compared 95 clones, 69 exports and 34 rollbacks. **No run lost a write or returned stale data.**
 
 | Profile | Seeds |

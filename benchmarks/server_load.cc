@@ -93,6 +93,14 @@ class HostGroup {
   }
 
   Measurement run_job(const Job& job, Time start_time) {
+    // A light job leaves some connections silent, which a server of 0.2.1 closes.
+    pb::ClientMessage ping;
+    ping.mutable_ping();
+    for (const Host& host : hosts_) {
+      for (const auto& channel : host.channels) {
+        channel->send(MessageType::kClient, ping);
+      }
+    }
     job_ = job;
     arrival_time_ = loop_->now();
     start_time_ = start_time;

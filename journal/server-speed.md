@@ -46,7 +46,7 @@ The price is one more crossing of threads in the latency, and data that is read 
 
 **Both goals are missed:** 1.33 times the release for reads instead of 2, and 1.26 for the mix instead of 1.8. The server is at 54 and 47% of the roofline.
 CPU time per unit is **higher** in every job. At light load two of three runs were 25% worse, of which over half is on the logic thread. That was not traced: the comparison of f2b0da5 with f1d7f558 below does not show it,
-so it may come from later commits, or from the compaction that follows the larger volume of writes in the preceding jobs.
+so it may come from later commits, or from the compaction that follows the larger volume of writes in the preceding jobs. Seven runs of that job alone, on a busy machine, gave 101 us (84-107) for the release and 100 (76-175), which decides nothing.
 
 ### Each step
 

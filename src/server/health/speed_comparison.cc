@@ -18,8 +18,6 @@ constexpr double kStarvedTimeShare = 0.7;
 constexpr double kFrozenTimeShare = 0.5;
 /// `SpeedMeter` samples the timers closely from this share on.
 constexpr double kPausedTimeShare = 0.25;
-/// The mean latency that a disk with 64 requests in flight can afford at 2,000 IOPS.
-constexpr Duration kMaxPauseWait = 32ms;
 /// A loop that its own work makes late runs for this share of the time or more.
 constexpr double kSaturatedCpuShare = 0.6;
 /// Well below `kSaturatedCpuShare`.

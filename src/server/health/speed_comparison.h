@@ -14,6 +14,8 @@ namespace flowdisk {
 
 /// A reserved disk can no longer make up for a longer delay.
 inline constexpr Duration kLateProbeLatency = 100ms;
+/// The mean latency that a disk with 64 requests in flight can afford at 2,000 IOPS.
+inline constexpr Duration kMaxPauseWait = 32ms;
 
 struct Slowness {
   /// Names the resource and its throughput.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/health/speed_comparison.h"
+
 namespace flowdisk {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr Duration kProofPeriod = 30s;
 constexpr Duration kDelayTimerInterval = 5ms;
 /// The delay timer stops below this `late_time_share`.
 constexpr double kMinSampledTimeShare = 0.25;
+/// How long the delay timer runs after a pause. The caller's timer measures only the part of a
+/// pause that follows its deadline. At longer intervals, pauses confirm no slowness.
+constexpr Duration kPauseTrackingTime = 5s;
 
 }  // namespace
 
@@ -25,7 +30,7 @@ SpeedMeter::SpeedMeter(const ServerContext& context, Network& network,
       proved_written_units_(kProofPeriod),
       proved_transferred_units_(kProofPeriod) {}
 
-pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay) {
+pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay, bool tracks_pauses) {
   if (!delay_timer_.is_pending()) {
     record_timer_delay(timer_delay);
   }
@@ -59,7 +64,9 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay) {
                                 (totals_.sent_bytes - start.sent_bytes) / seconds / kUnitBytes);
   *report.mutable_proved() = record_proved_throughput(current);
 
-  if (timer_delay <= kDelayTimerInterval && report.late_time_share() < kMinSampledTimeShare) {
+  const bool expects_pause = tracks_pauses && pause_time_ > totals_.time - kPauseTrackingTime;
+  if (timer_delay <= kDelayTimerInterval && report.late_time_share() < kMinSampledTimeShare &&
+      !expects_pause) {
     delay_timer_.cancel();
   } else if (!delay_timer_.is_pending()) {
     start_delay_timer();
@@ -101,6 +108,9 @@ void SpeedMeter::record_timer_delay(Duration delay) {
   ++totals_.timer_count;
   totals_.timer_delay += delay;
   totals_.squared_delay_seconds += to_seconds(delay) * to_seconds(delay);
+  if (delay > kMaxPauseWait) {
+    pause_time_ = context_.loop.now();
+  }
 }
 
 void SpeedMeter::start_delay_timer() {

@@ -21,8 +21,9 @@ class SpeedMeter {
     totals_.written_bytes += data_bytes;
   }
   void record_reply(size_t data_bytes) { totals_.sent_bytes += data_bytes; }
-  /// Ends a round. `timer_delay` is how late the caller's timer ran.
-  pb::SpeedReport measure_speed(Duration timer_delay);
+  /// Ends a round. `timer_delay` is how late the caller's timer ran. With `tracks_pauses`, the
+  /// delay timer keeps running between pauses, which makes a low `late_time_share` accurate too.
+  pb::SpeedReport measure_speed(Duration timer_delay, bool tracks_pauses);
   /// `peers` are the servers that can answer a probe.
   void send_probes(std::span<const ServerId> peers);
 
@@ -67,6 +68,8 @@ class SpeedMeter {
   RecentMaximum<double> proved_requests_;
   RecentMaximum<double> proved_written_units_;
   RecentMaximum<double> proved_transferred_units_;
+  /// The end of the latest timer delay above `kMaxPauseWait`.
+  Time pause_time_ = Time::min();
   Time delay_timer_deadline_;
   /// Runs only after a late round. Its delays add up to the time for which the loop was
   /// unavailable.

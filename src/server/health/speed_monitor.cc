@@ -34,7 +34,8 @@ SpeedMonitor::SpeedMonitor(const ServerContext& context, Network& network, PeerM
 void SpeedMonitor::run_round() {
   const Time now = context_.loop.now();
   pb::SpeedReport& own = *monitor_.get_own_report().mutable_speed() =
-      meter_.measure_speed(now - std::exchange(round_deadline_, now + kPeerHeartbeatInterval));
+      meter_.measure_speed(now - std::exchange(round_deadline_, now + kPeerHeartbeatInterval),
+                           /*tracks_pauses=*/is_leave_cheap());
   round_timer_.start_at(round_deadline_);
   peak_capacity_ = std::max(peak_capacity_, own.device_capacity());
   if (meter_.get_network_probe().has_unanswered_probes()) {

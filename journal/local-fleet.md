@@ -57,9 +57,11 @@ Commit 22b82bf has the changes above, and I/O threads that a preempted loop does
 | --- | --- | --- | --- | --- | --- |
 | 22b82bf | **99.46**, 100, 100 | **93.6**, 97.5, 97.7 | 7.8, 7.4, 7.3 | all 124 | 6, 2, 3 |
 | with the steering | **99.99**, 100, **99.99** | 97.4, 97.7, 97.7 | 7.1, 7.3, 7.3 | all 105 | 9, 9, 4 |
+| 80cdd2b, later and by itself | **89.5**, **99.99**, 100 | **92.9**, 97.2, 97.6 | 7.3, 7.3, 7.4 | all 119 | 65, 15, 24 |
 
 Most of those runs of misses are in the exemption after the server's kill. The first run was slow from its start, without stolen time: the closed loops reached 12,000 units/s before the storm, against 19,000.
-Each 99.99 is two windows of one disk, at 99.5 and 99.9% of what they owed: one in the second after the paths' loss, and one at 69.6 s without a fault.
+In the run that met 89.5%, the hypervisor took 5 to 9% from the server's kill on, and the paced disks never made up their backlog.
+Each 99.99 of the second row is two windows of one disk, at 99.5 and 99.9% of what they owed: one in the second after the paths' loss, and one at 69.6 s without a fault.
 
 ## Wrong guesses
 

@@ -30,6 +30,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Why 107,100 seeds missed the loss through shedding](forgotten-substitutes.md)
 - [The bounded rate control with 400 hosts](four-hundred-hosts.md)
 - [What the front ends cost](front-end-profile.md)
+- [Grants held a rising load down](grants-after-a-rise.md)
 - [The default group count follows the servers](group-count.md)
 - [The index on the device](index-on-the-device.md)
 - [Pins: a server on an index that is not in memory](index-pins.md)
@@ -55,6 +56,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Only 0.2.1 runs beside this release](mixed-releases.md)
 - [NBD reconnects](nbd-reconnect.md)
 - [Order the replies of overlapping writes, not their execution](ordered-replies.md)
+- [Measuring the pauses of a server](pause-measurement.md)
 - [Placement follows capacity](placement-by-capacity.md)
 - [A capacity that an operator can plan on](planned-capacity.md)
 - [A server steps aside without a rebuild](planned-restarts.md)
@@ -153,6 +155,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-20: After a loss that 0.2.0 accepted, an old copy replaced acknowledged zeros](STALE-20-old-copy-after-unrecorded-loss.md)
 - [STALE-21: The replay log ended with the agent or the attachment](STALE-21-replay-log-ends-with-agent.md)
 - [STALE-22: The replay log ended with the leading manager, and in four other ways](STALE-22-replay-log-ends-with-leader.md)
+- [STALE-24: a partial fix that broke two rate tests](STALE-24-partial-fix-not-landed.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair

@@ -51,7 +51,7 @@ A fixed nice 10 was rejected on paper: the single thread of a saturated coordina
 
 ## Results
 
-Commit 22b82bf has the changes above, and I/O threads that a preempted loop does not use. It alternated with the same commit plus the new [read steering](read-steering.md) and the removal of two mechanisms.
+Commit 22b82bf has the changes above, and I/O threads that a preempted loop does not use. It alternated with the same commit plus [another read steering](read-steering.md), which was not adopted, and the removal of two mechanisms.
 
 | | Windows met, % | Utilization, % | Longest stall, s | Runs of misses with an event | Stolen, s |
 | --- | --- | --- | --- | --- | --- |

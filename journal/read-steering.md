@@ -1,4 +1,4 @@
-# Reads beside servers that run in bursts: steering, not hedging
+# Reads beside servers that run in bursts: neither hedging nor other steering pays
 
 ## Problem
 
@@ -26,26 +26,40 @@ The disks have 16 requests in flight, and a pause lasts 30 to 150 ms. Commit b7f
 | that, and hedged | 83, 88, 92, 67 | 99 to 225 |
 | with the mean transit time, and the random factor | 69, 80, 83 | 97 to 396 |
 | that, and hedged | 70, 79, 83 | 106 to 202 |
-| **with the mean transit time, without the random factor** | 96, 96, 96, 95 | 81 to 103 |
+| with the mean transit time, without the random factor | 96, 96, 96, 95 | 81 to 103 |
 | that, and hedged | 87, 98, 89, 73 | 85 to 319 |
 | an oracle that avoids the three servers, without the random factor (seed 4) | 97 | 101 |
 
 With pauses of 10 to 50 ms, the first three rows met every window at two seeds, and hedging after twice the p90 lowered the p99 from 44 and 45 ms to 38 and 34.
 
+The eighth row looked like the answer. Its clean form is commit a16fa28, which passed the rate tests, and met 100, 100, 98.7 and 100% on a tree that also had leaves for slow servers.
+Then it ran at the full size:
+
+| 96 servers, depth 16, pauses of 10 to 50 ms | Seed | Windows met, % | A map changed a group |
+| --- | --- | --- | --- |
+| **before** | 1, 11 | 98.5, 98.5 | no |
+| hedged | 1 | 71.8 | yes |
+| with the mean transit time, and the random factor | 11 | 97.5 | no |
+| without the random factor | 11 | 86.1 | no |
+| with the mean transit time, without the random factor; a16fa28 | 11 | 83.4; 81.8 | no |
+| without the two mechanisms of the last section but one | 11 | 87.2 | yes |
+
+With pauses of 30 to 150 ms, depth 16 met 28% before and 32% at a16fa28. Depth 64 met every window before, hedged, and at a16fa28.
+
 ## Decision
 
-Steering adds the mean transit time of the last second, and the random factor is gone. Reads are not hedged.
+Steering stays as it was, and reads are not hedged. **The goal of 100% at 85% reserved is met at depth 64, and missed at depth 16.**
 
-- **A late read is the smaller loss.** A server that runs half of the time has no room for reads beside its writes, which cannot avoid it. A read that is sent there delays those writes, whether or not it is repeated.
-  The chosen row is within two points of the oracle, so no treatment of reads can gain much more. The rest is the writes, and needs the server to step aside.
-- **Hedging hid the slow server.** The prototype cancelled the first attempt, whose late reply then did not count in the mean. That explains the ninth row, and could be fixed; the oracle's row says that it would not pay.
-- **The latest reply misleads.** Half of the time it is fast, and the next pause is still to come.
-- **The random factor guarded against herding,** and sent a read to a server with three times the delay once in 20. With 400 hosts on processes, the pool did not herd without it ([the runs](local-fleet.md#results)).
-  Removing it alone gained nothing, and neither did the mean alone.
+- **A late read is the smaller loss.** A server that runs half of the time has no room for reads beside its writes, which cannot avoid it. Even the oracle misses windows.
+  The rest is the writes, and needs the server to step aside.
+- **Hedging lowered the p99 by 10 to 25% where the windows were met anyway,** and gained no window beyond the spread of the seeds. The prototype cancels the first attempt, so its late reply does not reach the steering.
+- **The random factor is needed in a large pool,** against the ablation's finding with 4 to 16 servers. The likely reason is that a host hears from each of 96 servers only every 25 ms, and acts on older loads. A factor below 4 was not tried.
+- **A wrong guess:** that a third of the pool would rank the options as the whole does. Each seed also differs by whether a server leaves, which costs more than any option gains.
 
-## Two more mechanisms are gone
+## Two mechanisms are gone
 
-An ablation at 004b6fa had found no effect of these, but had no run with 400 hosts. They left together with the random factor.
+An ablation at 004b6fa had found no effect of these, but had no run with 400 hosts. Those runs are in [the fleet's entry](local-fleet.md#results).
+Without both, three `fast/device/*` cases and two `400-hosts/*` cases met every window, at a utilization of 97% or more. All of these runs also had the steering of a16fa28.
 
 | Mechanism | Why it is not needed |
 | --- | --- |
@@ -60,5 +74,5 @@ The servers with one cause now count together, as saturated ones already did, an
 **Not fixed:** 4,627 of the 96 machines' 5,487 events said `failover`. The guess that each finished group of a rebuild counts as one was wrong: a promotion leaves the group's epoch alone, and a test of that passed without a change.
 A slow server was evicted or returned every 3 to 13 s, and each such change outranks the other causes for 7 s. So does a ping that times out at a slow server; 1,387 of the events name the silent server.
 
-`disk diagnose` had the opposite fault, which the new steering exposed in `DeepQueueOfOverlappingWritesInABusyPoolIsNoStall`. In a busy pool the surplus queues at the server with the most load, and three times the
-median wait there was called a slow device. That now also needs a measured capacity below 85% of the median.
+`disk diagnose` has the opposite fault, which only the other steering exposed: in a busy pool the surplus queues at the server with the most load, and three times the median wait there
+is called a slow device. Commit a16fa28 also requires a low measured capacity.

@@ -198,11 +198,11 @@ TEST_F(UnmetReport, ServerThatIsStarvedOfCpuTime) {
 }
 
 /// No single server of the slow ones accounts for a third of the latency.
-class LargePoolUnmetReport : public UnmetReport {
+class SlowLargePoolUnmetReport : public UnmetReport {
  protected:
   static constexpr size_t kSlowServerCount = 4;
 
-  LargePoolUnmetReport() : UnmetReport({.server_count = 40, .layout = {.group_count = 400}}) {
+  SlowLargePoolUnmetReport() : UnmetReport({.server_count = 40, .layout = {.group_count = 400}}) {
     cluster.add_disk({.size_bytes = 64 * kMiB, .reservation = 4000})
         .start_workload({.rate = 3900, .write_share = 1, .sizes = {{kSectorBytes}}});
     cluster.run_for(6s);
@@ -213,7 +213,7 @@ class LargePoolUnmetReport : public UnmetReport {
   }
 };
 
-TEST_F(LargePoolUnmetReport, SeveralSlowDevices) {
+TEST_F(SlowLargePoolUnmetReport, SeveralSlowDevices) {
   for (const double speed : {0.07, 1.0}) {
     for (ServerNode* server : get_slow_servers()) {
       server->get_role().set_model_speed(speed);
@@ -223,7 +223,7 @@ TEST_F(LargePoolUnmetReport, SeveralSlowDevices) {
   EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("slow_server")));
 }
 
-TEST_F(LargePoolUnmetReport, SeveralServersThatRunInBursts) {
+TEST_F(SlowLargePoolUnmetReport, SeveralServersThatRunInBursts) {
   for (const double steal_fraction : {0.7, 0.0}) {
     for (const ServerNode* server : get_slow_servers()) {
       cluster.get_simulation().set_cpu_options(

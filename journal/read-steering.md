@@ -43,6 +43,7 @@ Then it ran at the full size:
 | without the random factor | 11 | 86.1 | no |
 | with the mean transit time, without the random factor; a16fa28 | 11 | 83.4; 81.8 | no |
 | without the two mechanisms of the last section but one | 11 | 87.2 | yes |
+| the same on a later tree, with ordered replies and leaves | 1, 11 | 96.9, 96.9 | no |
 
 With pauses of 30 to 150 ms, depth 16 met 28% before and 32% at a16fa28. Depth 64 met every window before, hedged, and at a16fa28.
 
@@ -60,6 +61,7 @@ Steering stays as it was, and reads are not hedged. **The goal of 100% at 85% re
 
 An ablation at 004b6fa had found no effect of these, but had no run with 400 hosts. Those runs are in [the fleet's entry](local-fleet.md#results).
 Without both, three `fast/device/*` cases and two `400-hosts/*` cases met every window, at a utilization of 97% or more. All of these runs also had the steering of a16fa28.
+Whether the removal costs the 1.6 points in the table above, or the later tree does, was not separated.
 
 | Mechanism | Why it is not needed |
 | --- | --- |

@@ -122,3 +122,11 @@ Commit 44147e0, which lacks the larger reservation margin, alternated three time
 
 P1 to P3 held in every run, and P4 wherever a disk had a limit. The fleet's longest stall was 7.3 s, and only 127 of its 224 runs of missed windows had an event. None of this is traced,
 nor is the fleet's gain attributed to a change.
+
+## Abandoned reads after a redirection
+
+`SlowRedirection.SpreadsOverCoordinatorsSurvivesTheBusiestAndFailsBack` failed with a stall of 1.113 s on a disk without a reservation. The routes were not the cause: every server was redirected within about 0.5 s.
+A read that moves to the other copy gets a new request ID, so no `ResendNotice` listed the old one. It stayed queued on the lost connection, ahead of the resent requests, and used the disk's fair share.
+After a redirection the notice now also lists the calls that were cancelled while no route was responsive. The longest stalls at seeds 1 to 4 were 1.113, 0.713, 0.565 and 1.077 s, and are 0.719, 0.875, 0.785 and 0.605 s.
+A notice of its own had no effect, because the server keeps only the latest one and purges in a later task. For the same reason, one of two simultaneous notices for different routes can still be lost.
+Of seeds 1 to 16, five exceeded 1 s before and one does now. At seed 16, disk-19, whose host is not redirected, stalls for 1.065 s from 11.3 s. It also stalled before the change (from 32.0 s), which was not traced.

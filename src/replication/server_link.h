@@ -63,7 +63,7 @@ class ServerLink {
   /// The reply has all in-doubt ranges, however many messages carried them.
   CallId send_open(pb::OpenRequest request, OpenCallback on_reply);
   /// The server may still execute the request. `id` must be unanswered.
-  void cancel_call(CallId id) { remove_call(calls_.find(id)); }
+  void cancel_call(CallId id);
   /// Sends once, if a route is responsive.
   void send_message(const pb::ClientMessage& message);
 
@@ -120,6 +120,9 @@ class ServerLink {
   uint32_t uncredited_units_ = 0;
   DecayingSum recent_write_units_{kAveragingTime};
   CallId next_id_ = 1;
+  /// The calls that were sent, and then cancelled while no route was responsive. The server may
+  /// still have them queued.
+  std::vector<CallId> abandoned_ids_;
   bool has_unsent_calls_ = false;
   uint64_t transmission_count_ = 0;
   /// `transmission_count_` at the previous run of `send_audits`.

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -24,7 +25,8 @@ struct flock describe_exclusive_lock() { return {.l_type = F_WRLCK, .l_whence = 
 /// Runs between vfork and exec, so it makes async-signal-safe calls only.
 [[noreturn]] void execute_detached(const char* program, const char* role, const char* config_path,
                                    const char* log_path, const char* lock_path) {
-  setsid();
+  if (getenv("NOSETSID")) { setpgid(0, 0); } else { setsid(); }
+  if (getenv("BATCH")) { sched_param parameters{}; sched_setscheduler(0, SCHED_BATCH, &parameters); }
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
   dup2(open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0600), STDOUT_FILENO);
   dup2(STDOUT_FILENO, STDERR_FILENO);

@@ -123,7 +123,7 @@ void LocalCluster::start_nodes(std::span<const LocalNode> nodes) const {
     (node.get_role() == NodeRole::kHost ? hosts : others).push_back(node);
   }
   for (const auto* stage : {&others, &hosts}) {
-    std::ranges::for_each(*stage, &LocalNode::spawn);
+    LocalNode::spawn_nodes(*stage);
     std::ranges::for_each(*stage, &LocalNode::wait_until_started);
   }
 }

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
+#include <sys/wait.h>
 
 #include <csignal>
 #include <fstream>
@@ -21,19 +22,47 @@ constexpr Duration kPortReleaseTimeout = 5s;
 
 struct flock describe_exclusive_lock() { return {.l_type = F_WRLCK, .l_whence = SEEK_SET}; }
 
+struct NodeCommand {
+  std::string role;
+  Path config_path;
+  Path log_path;
+  Path lock_path;
+};
+
 /// Runs between vfork and exec, so it makes async-signal-safe calls only.
-[[noreturn]] void execute_detached(const char* program, const char* role, const char* config_path,
-                                   const char* log_path, const char* lock_path) {
-  setsid();
+[[noreturn]] void execute_node(const char* program, const NodeCommand& command) {
+  setpgid(0, 0);
   dup2(open("/dev/null", O_RDONLY), STDIN_FILENO);
-  dup2(open(log_path, O_WRONLY | O_CREAT | O_APPEND, 0600), STDOUT_FILENO);
+  dup2(open(command.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600), STDOUT_FILENO);
   dup2(STDOUT_FILENO, STDERR_FILENO);
   close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_CLOEXEC);
   struct flock lock = describe_exclusive_lock();
-  if (fcntl(open(lock_path, O_WRONLY | O_CREAT, 0600), F_SETLK, &lock) == 0) {
-    execl(program, program, role, "--config", config_path, nullptr);
+  if (fcntl(open(command.lock_path.c_str(), O_WRONLY | O_CREAT, 0600), F_SETLK, &lock) == 0) {
+    execl(program, program, command.role.c_str(), "--config", command.config_path.c_str(), nullptr);
   }
   _exit(1);
+}
+
+/// Runs in a forked child, whose exit status is 0 or the errno of a failed vfork. Linux gives each
+/// session an equal share of the CPUs (sched(7), autogroup), so a session for each node would give
+/// a server the share of an idle agent. See journal/local-fleet.md.
+[[noreturn]] void execute_in_one_session(const char* program,
+                                         std::span<const NodeCommand> commands) {
+  setsid();
+  for (const NodeCommand& command : commands) {
+    // Returns once the child has taken the lock and called exec, or has failed. `fork` would copy
+    // the page tables for the configurations of all nodes, and `posix_spawn` cannot take a lock.
+    // NOLINTBEGIN(bugprone-unsafe-functions, clang-analyzer-*fork)
+    const pid_t pid = vfork();
+    if (pid < 0) {
+      _exit(errno);
+    }
+    if (pid == 0) {
+      execute_node(program, command);
+    }
+    // NOLINTEND(bugprone-unsafe-functions, clang-analyzer-*fork)
+  }
+  _exit(0);
 }
 
 }  // namespace
@@ -65,32 +94,38 @@ ProcessState LocalNode::get_state() const {
   return status.contains(") T ") ? ProcessState::kPaused : ProcessState::kRunning;
 }
 
-void LocalNode::spawn() const {
-  if (find_pid()) {
-    return;
+void LocalNode::spawn_nodes(std::span<const LocalNode> nodes) {
+  std::vector<NodeCommand> commands;
+  for (const LocalNode& node : nodes) {
+    if (!node.find_pid()) {
+      node.wait_until_ports_are_free();
+      create_directory_tree(node.log_path_.parent_path());
+      commands.push_back({std::string(get_role_name(node.get_role())),
+                          node.config_.directory / "node.toml", node.log_path_, node.lock_path_});
+    }
   }
-  // The kernel closes the sockets of an io_uring instance some time after its process has ended.
+  const Path program = std::filesystem::read_symlink("/proc/self/exe");
+  const pid_t pid = fork();
+  if (pid == 0) {
+    execute_in_one_session(program.c_str(), commands);
+  }
+  int status = 0;
+  // If SIGCHLD is ignored, the wait ends with ECHILD, and `check_alive` finds a missing process.
+  while (pid > 0 && waitpid(pid, &status, 0) < 0 && errno == EINTR) {
+  }
+  if (pid < 0 || WEXITSTATUS(status) != 0) {
+    throw Failure("cannot start {} nodes: {}", commands.size(),
+                  std::generic_category().message(pid < 0 ? errno : WEXITSTATUS(status)));
+  }
+}
+
+// The kernel closes the sockets of an io_uring instance some time after its process has ended.
+void LocalNode::wait_until_ports_are_free() const {
   for (const Endpoint& endpoint : config_.self.endpoints) {
     if (!poll_until([&] { return is_port_free(endpoint); }, kPortReleaseTimeout)) {
       throw Failure("node '{}': address {} is in use", get_name(), endpoint.to_string());
     }
   }
-  create_directory_tree(log_path_.parent_path());
-  const Path program = std::filesystem::read_symlink("/proc/self/exe");
-  const std::string role(get_role_name(get_role()));
-  const Path config_path = config_.directory / "node.toml";
-  // Returns once the child has taken the lock and called exec, or has failed. `fork` would copy the
-  // page tables for the configurations of all nodes, and `posix_spawn` cannot take a lock.
-  // NOLINTBEGIN(bugprone-unsafe-functions, clang-analyzer-*fork)
-  const pid_t pid = vfork();
-  if (pid < 0) {
-    throw Failure("cannot start node '{}': {}", get_name(), describe_errno());
-  }
-  if (pid == 0) {
-    execute_detached(program.c_str(), role.c_str(), config_path.c_str(), log_path_.c_str(),
-                     lock_path_.c_str());
-  }
-  // NOLINTEND(bugprone-unsafe-functions, clang-analyzer-*fork)
 }
 
 void LocalNode::wait_until_started() const {

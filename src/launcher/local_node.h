@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <span>
 
 #include "config/generator.h"
 #include "node/injected_faults.h"
@@ -23,8 +24,8 @@ class LocalNode {
   std::optional<pid_t> find_pid() const;
   ProcessState get_state() const;
 
-  /// Starts a detached process unless there is one.
-  void spawn() const;
+  /// Starts a detached process for each of `nodes` that has none. They share one new session.
+  static void spawn_nodes(std::span<const LocalNode> nodes);
   void wait_until_started() const;
   /// Throws, with the last line of the log, if there is no process.
   void check_alive() const;
@@ -37,6 +38,7 @@ class LocalNode {
   void set_faults(const InjectedFaults& faults) const;
 
  private:
+  void wait_until_ports_are_free() const;
   bool call_control_socket() const;
 
   NodeConfig config_;

@@ -50,6 +50,9 @@ struct Route {
   bool is_silent = false;
   /// An earlier connection failed after it had answered, so this one must answer a test write.
   bool is_suspect = false;
+  /// The latest attempt ended early because another route was responsive. `ready_time` delays the
+  /// next one only while that holds.
+  bool is_deferred = false;
   /// While closed: something needs this route, which is opened on demand.
   bool is_requested = false;
   /// The requests that wait for a reply on this route. The owner of the set maintains it.

@@ -253,7 +253,7 @@ void RouteSet::check_routes() {
 void RouteSet::open_direct_routes(Time now) {
   for (uint32_t path = 0; path < description_.addresses.size(); ++path) {
     Route& route = routes_[path];
-    if (route.ready_time > now) {
+    if (route.ready_time > now && (!route.is_deferred || get_best_route() != nullptr)) {
       continue;
     }
     route.ready_time = {};
@@ -345,7 +345,8 @@ void RouteSet::probe_route(Route& route, Time now, Duration ping_delay) {
   if (now - check_time_ > kMinPingTimeout) {
     // This process was paused, and the reply may be waiting in the socket.
     route.ping_time = now;
-  } else if (now - *route.ping_time > (is_blocking ? kMaxPingTimeout : kCloseTimeout)) {
+  } else if (now - *route.ping_time > (is_blocking ? kMaxPingTimeout : kCloseTimeout) ||
+             is_deferrable(route)) {
     route.is_silent = true;
     handle_closed(route, ErrorCode::kUnavailable);
   } else if (now - *route.ping_time >= ping_timeout / 2 && !route.is_silent) {
@@ -361,6 +362,13 @@ void RouteSet::probe_route(Route& route, Time now, Duration ping_delay) {
       callbacks_.on_ping_overdue(route);
     }
   }
+}
+
+// A pending connection request completes when its network returns, together with those of all other
+// hosts and servers. Their handshakes would take the CPU time of the established connections.
+bool RouteSet::is_deferrable(const Route& route) {
+  return route.is_silent && !route.has_reached_target && !route.has_answered &&
+         !is_surplus(route) && route.forwarder_name.empty() && get_best_route() != nullptr;
 }
 
 // Only the network's own timeout ends a handshake.
@@ -610,8 +618,9 @@ void RouteSet::record_answer(Route& route, Time now) {
   if (!route.is_responsive()) {
     if (!is_surplus(route) && route.forwarder_name.empty() && get_best_route() != nullptr &&
         (route.is_silent || route.failure_count > 0)) {
-      route.ready_time =
-          route.activity_time + kMinFailbackDelay + loop_.generate_jitter(kFailbackJitter);
+      // The attempts of a deferred route have the jitter already.
+      route.ready_time = route.activity_time + kMinFailbackDelay +
+                         (route.is_deferred ? 0ns : loop_.generate_jitter(kFailbackJitter));
     }
     if (!route.forwarder_name.empty() && is_redirect_speculative()) {
       context_.limiter.record_speculative_success(now);
@@ -628,12 +637,16 @@ void RouteSet::record_answer(Route& route, Time now) {
     route.has_answered = true;
     route.is_silent = false;
     route.is_suspect = false;
+    route.is_deferred = false;
     route.failure_count = 0;
     check_timer_.start_soon();
   }
 }
 
 Duration RouteSet::generate_reconnect_delay(const Route& route, ErrorCode cause) {
+  if (is_deferrable(route)) {
+    return kFailbackJitter / 2 + loop_.generate_jitter(kFailbackJitter / 2);
+  }
   if (route.has_answered || (route.is_silent && !route.has_reached_target)) {
     return {};
   }
@@ -655,6 +668,7 @@ void RouteSet::handle_closed(Route& route, ErrorCode cause) {
   const bool is_direct = route.forwarder_name.empty();
   const bool is_suspect =
       route.is_suspect || (has_answered && (route.is_silent || cause == ErrorCode::kCorrupt));
+  const bool is_deferred = is_deferrable(route);
   const Duration delay =
       cause == ErrorCode::kCorrupt ? kFaultyRouteDelay : generate_reconnect_delay(route, cause);
   relay_failure_count_ += !is_direct && route.has_reached_target && !has_answered ? 1 : 0;
@@ -662,6 +676,7 @@ void RouteSet::handle_closed(Route& route, ErrorCode cause) {
   close_route(route);
   route.failure_count = failure_count;
   route.is_suspect = is_direct && is_suspect;
+  route.is_deferred = is_deferred;
   check_timer_.start_soon();
   if (!is_direct) {
     earliest_redirect_time_ = now + generate_backoff(loop_, kMinReconnectDelay, kMaxReconnectDelay,

@@ -92,6 +92,8 @@ class RouteSet {
   Duration get_surplus_ping_delay(const Route& route) const;
   Duration get_ping_timeout(const Route& route) const;
   void probe_route(Route& route, Time now, Duration ping_delay);
+  /// Returns true for a silent attempt to connect directly while another route is responsive.
+  bool is_deferrable(const Route& route);
   void probe_opening_route(Route& route, Time now);
   /// Returns false if `route` was skipped.
   bool ping_idle_route(Route& route, Duration min_idle_time);

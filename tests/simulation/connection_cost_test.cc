@@ -126,6 +126,32 @@ TEST_F(CostlyHandshakes, HostsThatStartBeforeTheServersTryFewForwarders) {
   EXPECT_LE(count_handshakes(cluster, [&] { cluster.run_for(5s); }), kHostCount * (2 * 5 + 1));
 }
 
+/// The parameter is the lost path, or none for both.
+class RestoredNetwork : public testing::TestWithParam<std::optional<uint32_t>> {};
+
+TEST_P(RestoredNetwork, SpreadsTheHandshakesOfAllHostsOverSeconds) {
+  constexpr uint32_t kHostCount = 20;
+  SimCluster cluster({.server_count = 8, .host_count = kHostCount});
+  for (size_t host = 0; host < kHostCount; ++host) {
+    cluster.add_disk({.host = host, .size_bytes = 4 * kMiB}).start_workload({.rate = 50});
+  }
+  cluster.run_for(4s);
+  for (size_t host = 0; host < kHostCount; ++host) {
+    cluster.cut_direct_paths(host, GetParam());
+  }
+  cluster.run_for(13s);
+  cluster.get_network().heal_all();
+  std::vector<uint64_t> counts(10);
+  std::ranges::generate(counts,
+                        [&] { return count_handshakes(cluster, [&] { cluster.run_for(500ms); }); });
+  const uint64_t total_count = std::ranges::fold_left(counts, uint64_t{0}, std::plus());
+  EXPECT_GE(total_count, kHostCount * 8);
+  // Attempts are at least 1.5 s apart, so 500 ms have a third of them, and the pending ones.
+  EXPECT_THAT(counts, testing::Each(testing::Lt(total_count / 2)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Paths, RestoredNetwork, testing::Values(0, std::nullopt));
+
 TEST(PoolRestart, ASessionBacksOffWhileTheServersRefuseIt) {
   SimCluster cluster({.host_count = 1});
   SimDisk& disk = cluster.add_disk();

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 #include <sys/wait.h>
@@ -48,7 +49,8 @@ struct NodeCommand {
 /// a server the share of an idle agent. See journal/local-fleet.md.
 [[noreturn]] void execute_in_one_session(const char* program,
                                          std::span<const NodeCommand> commands) {
-  setsid();
+  if (!getenv("NOSETSID")) { setsid(); }
+  if (getenv("BATCH")) { sched_param parameters{}; sched_setscheduler(0, SCHED_BATCH, &parameters); }
   for (const NodeCommand& command : commands) {
     // Returns once the child has taken the lock and called exec, or has failed. `fork` would copy
     // the page tables for the configurations of all nodes, and `posix_spawn` cannot take a lock.

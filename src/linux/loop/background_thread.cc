@@ -1,13 +1,15 @@
 #include "linux/loop/background_thread.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 namespace flowdisk {
 
 BackgroundThread::BackgroundThread(LinuxLoop& loop, const char* name, uint32_t thread_count)
     : loop_(loop) {
   while (threads_.size() < thread_count) {
-    pthread_setname_np(threads_.emplace_back([this] { run_tasks(); }).native_handle(), name);
+    pthread_setname_np(threads_.emplace_back([this, name] { if (const char* n = getenv("HSNICE"); n && name[0] == 't') { setpriority(PRIO_PROCESS, gettid(), atoi(n)); } run_tasks(); }).native_handle(), name);
   }
 }
 

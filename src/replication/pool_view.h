@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "replication/hedge_budget.h"
 #include "replication/replay_log.h"
 #include "replication/server_link.h"
 
@@ -18,6 +19,7 @@ struct PoolView {
   std::vector<std::unique_ptr<ServerLink>> links;
   /// Runs when a session owes the servers a watermark.
   Task on_watermark_owed;
+  HedgeBudget hedge_budget;
 };
 
 }  // namespace flowdisk

@@ -63,9 +63,18 @@ Replicator::~Replicator() { abandon_fragments(); }
 void Replicator::submit(Fragment fragment, bool is_repair) {
   if (!changes_data(fragment.operation)) {
     const uint64_t generation = is_query(fragment) ? start_query(fragment.location.group) : 0;
-    start_transfer(reads_.insert(reads_.end(), {.fragment = std::move(fragment),
+    const auto read = reads_.insert(reads_.end(), {.fragment = std::move(fragment),
                                                 .flags = is_repair ? kIoFlagRepairRead : uint8_t{0},
-                                                .generation = generation}));
+                                                .generation = generation});
+    static const bool is_on = !getenv("NOHEDGE");
+    if (const FragmentSchedule& schedule = read->fragment.schedule;
+        is_on && read->fragment.operation == Operation::kRead && !is_repair && (schedule.has_priority || schedule.deadline)) {
+      const Time now = pool_.loop.now();
+      read->start_time = schedule.has_priority ? now : std::max(now, *schedule.deadline);
+      read->may_hedge = true;
+      hedge_timer_.start_no_later_than(*read->start_time + pool_.hedge_budget.get_delay());
+    }
+    start_transfer(read);
     return;
   }
   const bool is_sparse =
@@ -288,12 +297,12 @@ void Replicator::cancel_attempts(Transfer& transfer) {
   }
 }
 
-std::optional<ServerId> Replicator::choose_read_server(const Transfer& transfer) const {
+std::optional<ServerId> Replicator::choose_read_server(const Transfer& transfer, std::optional<ServerId> excluded_server) const {
   std::optional<ServerId> best;
   int best_score = -1;
   for (const pb::Member& member : get_group(transfer).members()) {
     const ServerId server = member.server();
-    if (!can_serve_reads(*pool_.map, get_group(transfer), member)) {
+    if (server == excluded_server || !can_serve_reads(*pool_.map, get_group(transfer), member)) {
       continue;
     }
     if (replayer_.is_awaited(transfer.fragment.location.group, server)) {
@@ -322,6 +331,16 @@ void Replicator::handle_reply(TransferHandle transfer, ServerId server, IoStatus
   attempt.call = 0;
   attempt.has_succeeded = status == IoStatus::kOk;
   servers_[server].outstanding_units -= count_fragment_units(transfer->fragment);
+  if (transfer->start_time) {
+    if (status != IoStatus::kOk && status != IoStatus::kFenced &&
+        std::ranges::any_of(transfer->attempts, &Attempt::call)) {
+      // The other attempt decides.
+      transfer->attempts.erase(&attempt);
+      return;
+    }
+    cancel_attempts(*transfer);
+    transfer->may_hedge = false;
+  }
   if (is_query(transfer->fragment) && (status == IoStatus::kOk || status == IoStatus::kPartial)) {
     complete_query(transfer, status == IoStatus::kPartial, data);
   } else if (status != IoStatus::kOk) {
@@ -397,7 +416,32 @@ void Replicator::retry_transfers() {
   }
 }
 
+void Replicator::hedge_late_reads() {
+  const Time now = pool_.loop.now();
+  const Duration delay = pool_.hedge_budget.get_delay();
+  for (auto read = reads_.begin(); read != reads_.end(); ++read) {
+    if (!read->may_hedge) {
+      continue;
+    }
+    if (*read->start_time + delay > now) {
+      hedge_timer_.start_no_later_than(*read->start_time + delay);
+      continue;
+    }
+    read->may_hedge = false;
+    const std::optional<ServerId> server =
+        read->attempts.empty() ? std::nullopt : choose_read_server(*read, read->attempts[0].server);
+    if (server && pool_.hedge_budget.try_charge(count_fragment_units(read->fragment))) {
+      read->attempts.push_back({*server});
+      send_attempts(read);
+    }
+  }
+}
+
 void Replicator::complete_read(TransferHandle transfer, Buffer data) {
+  if (const Time now = pool_.loop.now(); transfer->start_time && *transfer->start_time <= now) {
+    pool_.hedge_budget.record_read(now - *transfer->start_time,
+                                   count_fragment_units(transfer->fragment));
+  }
   // The data may be that of a write with one copy, which a failure could still undo.
   if (!transfer->fragment.is_probe &&
       has_overlapping_write(transfer->fragment.location, next_sequence_) &&

@@ -75,6 +75,9 @@ class Replicator {
     /// Empty while the group is unavailable.
     absl::InlinedVector<Attempt, 3> attempts;
     std::optional<Time> retry_time;
+    /// Of a read with priority: its first attempt, and whether it may still be repeated.
+    std::optional<Time> start_time;
+    bool may_hedge = false;
     /// The server of the latest refusal.
     std::optional<ServerId> refusing_server;
     /// That refusal was `kRetryLater` or `kCorrupt`, which no new map or session ends.
@@ -100,10 +103,12 @@ class Replicator {
   uint8_t get_request_flags(const Transfer& transfer, ServerId server) const;
   void start_waiting_reads();
   void cancel_attempts(Transfer& transfer);
-  std::optional<ServerId> choose_read_server(const Transfer& transfer) const;
+  std::optional<ServerId> choose_read_server(const Transfer& transfer, std::optional<ServerId> excluded_server = {}) const;
   void handle_reply(TransferHandle transfer, ServerId server, IoStatus status, Buffer data);
   void handle_refusal(TransferHandle transfer, ServerId server, IoStatus status);
   void retry_transfers();
+  /// Adds an attempt at another member to each late read.
+  void hedge_late_reads();
   void complete_read(TransferHandle transfer, Buffer data);
   void complete_write(TransferHandle transfer);
   void log_write(const Transfer& write);
@@ -137,6 +142,7 @@ class Replicator {
   WriteReplayer replayer_{pool_, disk_, session_, [this] { start_waiting_reads(); },
                           [this](ServerId server) { callbacks_.on_not_open(server); }};
   Timer expiry_timer_{pool_.loop, [this] { allocation_map_.clear(); }};
+  Timer hedge_timer_{pool_.loop, [this] { hedge_late_reads(); }};
   Timer retry_timer_{pool_.loop, [this] { retry_transfers(); }};
 };
 

@@ -248,3 +248,18 @@ arrival count. It is a confidence bound, so a silent miss remains possible, and 
 
 Of seeds 100 to 159, which were not used for tuning, seed 145 had a silent miss before, and none fails now. Estimating the latest part of a continued period
 separately was a wrong guess: it gave 95 ms too. `DetectorAgreement` does not call `record_latency`, so it does not cover the bound.
+
+## Closed loops on a saturated host (QOS-28, open)
+
+In `ManyClosedLoopsOnASaturatedHostAreReported`, 8 of 16 disks get 95% of their reservation without an event. Each keeps 16 requests in flight with a latency of 21 ms, and the agent sees a mean depth of 8:
+a reply waits for the loop's flush, and its successor for the next read. A slot is free for 10.5 ms, and counts as vacant after half of the refill delay of 15 ms, so the detector owes the disk only two thirds of its reservation.
+
+| A slot is vacant after | Silent disks, seeds 1; 2 | Disks with a false event in `host-cpu/d16/r89/alive`, `light/host-cpu`, `onset/host-cpu` |
+| --- | --- | --- |
+| half of the refill delay (today) | 8; not run | 0, 0, 0 |
+| half of the client's part, and all of the agent's | 0; 0 | 2, 4, 4 of 4 each |
+| that, only while the host's budget is at its floor | 6; 11 | 0, 0, 0 |
+| that, for a second after it was (commit 08a5e9f) | 2; 0 | 2, 4, 4 |
+
+None was adopted: the budget holds a paced disk's latency near its bound, so by time alone that disk looks like a closed loop. The untried remedy counts polls instead of time. A slot is vacant only if the agent has
+read the client's socket after it flushed the reply, and found nothing.

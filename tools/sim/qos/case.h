@@ -83,6 +83,9 @@ struct QosCase {
   uint32_t group_count = 48;
   double device_units = 75'000;
   MachineModel server;
+  /// Replaces `server` for the last `special_server_count` servers.
+  MachineModel special_server;
+  uint32_t special_server_count = 0;
   MachineModel coordinator;
   MachineModel host;
   /// Replaces `host` for the first `special_host_count` hosts.

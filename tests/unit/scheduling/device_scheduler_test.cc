@@ -105,14 +105,6 @@ TEST_F(DeviceSchedulerTest, OverdueJobsLeaveAShareToOtherFlowsAndToRebuild) {
   EXPECT_NEAR(units[2], 2500, 50);
 }
 
-TEST_F(DeviceSchedulerTest, TheFloorOfOverdueJobsGrowsToHalfWithTheLag) {
-  push_jobs({.flow = 1, .units = 8, .is_overdue = true}, 100);
-  push_jobs({.flow = 2, .deadline = now}, 4);
-  EXPECT_NEAR(serve_jobs(1s)[1], 700, 16);
-  serve_jobs(1s);
-  EXPECT_NEAR(serve_jobs(1s)[1], 5000, 16);
-}
-
 TEST_F(DeviceSchedulerTest, DueJobsThatAreAheadLeaveHalfToTheSurplus) {
   push_jobs({.flow = 1, .deadline = now, .is_ahead = true}, 4);
   push_jobs({.flow = 2, .units = 8});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 
 #include "qos/control_periods.h"
@@ -15,6 +16,8 @@ namespace {
 constexpr Duration kIncidentDuration = kPolicyWindow + 2s;
 /// Admission allows 90%, so a server whose due requests take less has room for a slow peer's.
 constexpr double kBusyPermille = 800;
+/// In a large pool, the slowest tenth of the servers count together.
+constexpr size_t kServersPerSlowServer = 10;
 
 /// Pings time out behind a queue this long, although the server keeps answering. After a pause or a
 /// partition, the delay is long for fewer periods.
@@ -162,17 +165,14 @@ Duration CauseAnalyzer::attribute_paths(const std::vector<DueTotals>& totals,
     // Inside the server, a request waits for a busy loop again.
     const Duration loop_delay =
         path.cause == pb::CAUSE_SERVER_CPU ? std::min(due.residence, server_delay) : 0s;
-    if (state.is_saturated) {
-      period.saturated_losses[path] += to_seconds(server_delay + loop_delay);
-    } else {
-      period.outlier_losses[path] += to_seconds(excess + std::min(excess, loop_delay));
-    }
-    period.saturated_losses[{pb::CAUSE_COORDINATOR_CAPACITY, state.forwarder_name}] +=
+    period.losses[path] += to_seconds(state.is_saturated ? server_delay + loop_delay
+                                                         : excess + std::min(excess, loop_delay));
+    period.losses[{pb::CAUSE_COORDINATOR_CAPACITY, state.forwarder_name}] +=
         to_seconds(forwarder_delay);
     device_time += due.residence - loop_delay;
     host_delay += due.transit_delay - server_delay - forwarder_delay;
   }
-  period.outlier_losses[diagnose_devices(totals)] += to_seconds(device_time);
+  period.losses[diagnose_devices(totals)] += to_seconds(device_time);
   return host_delay;
 }
 
@@ -185,7 +185,7 @@ void CauseAnalyzer::attribute_host(const DueTotals& sum, Duration host_delay,
       lag >= kStarvedLoopLag || loop_lag_.get_stall_time() > period.end_time - kReportInterval;
   if (is_starved || variance < std::pow(kMaxQueueDeviation * mean, 2)) {
     const bool is_loop = is_starved || is_caused_by_loop(host_delay / sum.count, lag);
-    period.saturated_losses[{is_loop ? pb::CAUSE_HOST_STALLED : pb::CAUSE_HOST_NETWORK}] +=
+    period.losses[{is_loop ? pb::CAUSE_HOST_STALLED : pb::CAUSE_HOST_NETWORK}] +=
         to_seconds(host_delay);
   }
 }
@@ -193,54 +193,57 @@ void CauseAnalyzer::attribute_host(const DueTotals& sum, Duration host_delay,
 // Each period counts with its mean latency, so that a brief incident outweighs the time around it.
 Diagnosis CauseAnalyzer::diagnose_periods() const {
   double total = 0;
-  std::map<pb::UnmetCause, double> saturated_sums;
-  std::map<Diagnosis, double> saturated_losses;
+  std::map<pb::UnmetCause, double> cause_losses;
   std::map<Diagnosis, double> losses;
   for (const Period& period : periods_) {
     total += period.mean_latency * period.total;
-    for (const auto& [diagnosis, seconds] : period.saturated_losses) {
-      saturated_sums[diagnosis.cause] += period.mean_latency * seconds;
-      saturated_losses[diagnosis] += period.mean_latency * seconds;
-    }
-    for (const auto& [diagnosis, seconds] : period.outlier_losses) {
+    for (const auto& [diagnosis, seconds] : period.losses) {
+      cause_losses[diagnosis.cause] += period.mean_latency * seconds;
       losses[diagnosis] += period.mean_latency * seconds;
     }
   }
-  // The saturated nodes of one kind count together, under the name of the worst.
-  for (const auto& [cause, sum] : saturated_sums) {
-    const auto worst = std::ranges::max_element(saturated_losses, {}, [&](const auto& entry) {
-      return entry.first.cause == cause ? entry.second : -1;
-    });
-    losses[worst->first] += sum;
-  }
-  losses[{pb::CAUSE_QUEUE_DEPTH}] = kMinLossFraction * total;
-  return std::ranges::max_element(losses, {}, [](const auto& entry) { return entry.second; })
-      ->first;
+  // The nodes with one cause count together, under the name of the worst.
+  losses.try_emplace({pb::CAUSE_QUEUE_DEPTH});
+  cause_losses[pb::CAUSE_QUEUE_DEPTH] = kMinLossFraction * total;
+  const auto get_rank = [&](const auto& entry) {
+    return std::pair(cause_losses.at(entry.first.cause), entry.second);
+  };
+  return std::ranges::max_element(losses, {}, get_rank)->first;
 }
 
-// Striping spreads requests evenly, so they accumulate at a server that is slower than the rest.
+// Striping spreads requests evenly, so they accumulate at the servers that are slower than the
+// rest.
 Diagnosis CauseAnalyzer::diagnose_devices(const std::vector<DueTotals>& totals) const {
-  const auto slowest = static_cast<ServerId>(
-      std::ranges::max_element(totals, {}, &DueTotals::residence) - totals.begin());
-  Duration other_residence{};
-  double other_permille = 0;
-  int other_count = 0;
+  std::vector<ServerId> servers;
   bool is_late = false;
   for (ServerId server = 0; server < totals.size(); ++server) {
-    if (totals[server].count == 0) {
-      continue;
-    }
-    const ServerLoad& load = pool_.get_server_state(server).load;
-    is_late |= load.deadline_lag_ms > 0;
-    if (server != slowest) {
-      other_residence += totals[server].residence;
-      other_permille += load.reserved_permille;
-      ++other_count;
+    if (totals[server].count > 0) {
+      servers.push_back(server);
+      is_late |= pool_.get_server_state(server).load.deadline_lag_ms > 0;
     }
   }
-  // With twice the time of all others, a pool of two servers needs a real difference too.
-  if (totals[slowest].residence > 2 * other_residence &&
-      other_permille <= kBusyPermille * other_count) {
+  std::ranges::sort(servers, std::greater(),
+                    [&](ServerId server) { return totals[server].residence; });
+  const ServerId slowest = servers.front();
+  const size_t slow_count = std::max<size_t>(1, servers.size() / kServersPerSlowServer);
+  Duration slow_residence{};
+  for (const ServerId server : std::span(servers).first(slow_count)) {
+    slow_residence += totals[server].residence;
+  }
+  Duration other_residence{};
+  double other_permille = 0;
+  bool is_other_late = false;
+  for (const ServerId server : std::span(servers).subspan(slow_count)) {
+    const ServerLoad& load = pool_.get_server_state(server).load;
+    other_residence += totals[server].residence;
+    other_permille += load.reserved_permille;
+    is_other_late |= load.deadline_lag_ms > 0;
+  }
+  // In a small pool, the slowest server has half of the time by chance.
+  const bool is_large_pool = slow_count > 1;
+  const bool has_room = other_permille <= kBusyPermille * (servers.size() - slow_count) ||
+                        (is_large_pool && !is_other_late);
+  if (slow_residence > (is_large_pool ? 1 : 2) * other_residence && has_room) {
     const bool is_starved =
         get_path_cause(pool_.get_server_state(slowest),
                        totals[slowest].residence / totals[slowest].count) == pb::CAUSE_SERVER_CPU;

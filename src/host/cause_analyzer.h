@@ -40,8 +40,7 @@ class CauseAnalyzer {
     double mean_latency = 0;
     double total = 0;
     /// At saturated resources, and at those that were slower than their peers.
-    std::map<Diagnosis, double> saturated_losses;
-    std::map<Diagnosis, double> outlier_losses;
+    std::map<Diagnosis, double> losses;
   };
 
   /// Returns the queueing delay of the latest reply from `server`, and updates the server's base.

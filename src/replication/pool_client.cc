@@ -114,10 +114,15 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     std::vector<ServerDescription> descriptions = describe_servers(*pool_.map);
     for (int server = 0; server < pool_.map->servers_size(); ++server) {
       const pb::ServerEntry& entry = pool_.map->servers(server);
+      const bool is_known = previous && server < previous->servers_size();
+      const bool has_changed =
+          is_known && get_process_state(previous->servers(server)) != get_process_state(entry);
+      if (has_changed) {
+        last_failover_time_ = pool_.loop.now();
+      }
       if (entry.mode() == pb::ServerEntry::REMOVED) {
         update_link(server, {}, false);
-      } else if (!previous || server >= previous->servers_size() ||
-                 get_process_state(previous->servers(server)) != get_process_state(entry) ||
+      } else if (!is_known || has_changed ||
                  !std::ranges::equal(previous->servers(server).addresses(), entry.addresses())) {
         update_link(server, std::move(descriptions[server]), entry.is_up());
       }
@@ -125,11 +130,6 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     // The configuration may list more servers than the pool has.
     for (ServerId server = descriptions.size(); server < pool_.links.size(); ++server) {
       update_link(server, {}, false);
-    }
-    if (previous && std::ranges::any_of(pool_.map->groups(), [&](const pb::Group& group) {
-          return group.epoch() > previous->epoch();
-        })) {
-      last_failover_time_ = pool_.loop.now();
     }
     pool_.replay_log.handle_map(*pool_.map);
     for (ReplicatedSession* session : sessions_) {

@@ -228,7 +228,7 @@ class PoolClient {
   virtual const pb::ClusterMap* get_map() const = 0;
   /// `server` is an index into the map.
   virtual const ServerState& get_server_state(ServerId server) const = 0;
-  /// Returns the time of the latest map change that altered a group's members, or route failure.
+  /// Returns the latest time at which a route failed, or a server went down or came up in the map.
   virtual std::optional<Time> get_last_failover_time() const = 0;
   /// Sets the task that runs after the map has changed or a server has answered.
   virtual void set_progress_callback(Task on_progress) = 0;

@@ -15,6 +15,8 @@ using testing::Not;
 /// Four servers of 2,000 units per second.
 class UnmetReport : public testing::Test {
  protected:
+  explicit UnmetReport(const ClusterOptions& options = {}) : cluster(options) {}
+
   SimDisk& start_flow(uint64_t reservation, double rate, uint32_t queue_depth = 64) {
     SimDisk& disk =
         cluster.add_disk({.host = cluster.get_disks().size() % 2, .reservation = reservation});
@@ -78,6 +80,21 @@ TEST_F(UnmetReport, Overcommitted) {
   start_flow(3700, 0);
   start_flow(3700, 0);
   expect_cause("overcommitted", 7s);
+}
+
+TEST_F(UnmetReport, RebuildThatOutlastsItsFailoverIsNoCause) {
+  SimDisk& archive = cluster.add_disk({.size_bytes = 96 * kMiB});
+  ASSERT_TRUE(archive.write_range({0, archive.get_size()}));
+  start_flow(3000, 0);
+  start_flow(3000, 0);
+  cluster.get_server(1).crash();
+  cluster.run_for(9s);
+  const uint64_t epoch = cluster.get_map().epoch();
+  while (!cluster.is_fully_replicated() && cluster.get_map().epoch() < epoch + 3) {
+    cluster.run_for(1s);
+    ASSERT_EQ(get_flow_state(), "unmet overcommitted");
+  }
+  EXPECT_FALSE(cluster.is_fully_replicated());
 }
 
 TEST_F(UnmetReport, MissAtTheEndOfABurstIsReportedDuringTheIdleTime) {
@@ -193,6 +210,44 @@ TEST_F(UnmetReport, ServerThatIsStarvedOfCpuTime) {
   const auto events = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
   EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("server_cpu")));
   EXPECT_EQ(events.at("items").at(0).at("cause_node"), "server-1");
+}
+
+/// No single server of the slow ones accounts for a third of the latency.
+class LargePoolUnmetReport : public UnmetReport {
+ protected:
+  static constexpr size_t kSlowServerCount = 4;
+
+  LargePoolUnmetReport() : UnmetReport({.server_count = 40, .layout = {.group_count = 400}}) {
+    cluster.add_disk({.size_bytes = 64 * kMiB, .reservation = 4000})
+        .start_workload({.rate = 3900, .write_share = 1, .sizes = {{kSectorBytes}}});
+    cluster.run_for(6s);
+  }
+
+  std::span<ServerNode* const> get_slow_servers() {
+    return std::span(cluster.get_servers()).first(kSlowServerCount);
+  }
+};
+
+TEST_F(LargePoolUnmetReport, SeveralSlowDevices) {
+  for (const double speed : {0.07, 1.0}) {
+    for (ServerNode* server : get_slow_servers()) {
+      server->get_role().set_model_speed(speed);
+    }
+    cluster.run_for(2s);
+  }
+  EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("slow_server")));
+}
+
+TEST_F(LargePoolUnmetReport, SeveralServersThatRunInBursts) {
+  for (const double steal_fraction : {0.7, 0.0}) {
+    for (const ServerNode* server : get_slow_servers()) {
+      cluster.get_simulation().set_cpu_options(
+          server->get_name(),
+          {.speed = 1, .steal_fraction = steal_fraction, .steal_pause = {40ms, 80ms}});
+    }
+    cluster.run_for(2s);
+  }
+  EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each("server_cpu")));
 }
 
 TEST_F(UnmetReport, ShallowQueueOnBusyMachinesNamesTheRemedy) {

@@ -16,6 +16,8 @@ constexpr double kMinSlowSeconds = 0.002;
 constexpr double kOutlierFactor = 3;
 /// Above this utilization, the devices' queues are the scheduler's doing.
 constexpr double kBusyFraction = 0.8;
+/// Of the median server's capacity. The measurements of equal devices differ by less.
+constexpr double kMinNormalSpeed = 0.85;
 /// The agent sees a client with 16 requests in flight at a slightly lower depth.
 constexpr double kMinFullNbdDepth = 12;
 constexpr double kNbdDepth = 16;
@@ -142,6 +144,15 @@ DiskDiagnosis diagnose_fair_share(const Evidence& evidence, double utilization) 
           "add servers."};
 }
 
+/// In a busy pool the surplus queues at the server with the most load, although it is not slow.
+bool has_surplus_queue(const Evidence& evidence, ServerId server) {
+  std::vector<ServerCapacity> capacities = evidence.state.capacity.list_capacities();
+  const double capacity = capacities.at(server).current;
+  std::ranges::sort(capacities, {}, &ServerCapacity::current);
+  return evidence.measure_utilization() >= kBusyFraction &&
+         capacity >= kMinNormalSpeed * capacities[capacities.size() / 2].current;
+}
+
 /// Returns the server at which `part` of this host's requests takes far longer than at the others.
 /// Reads and writes are compared apart, because hosts steer reads away from a slow server.
 std::optional<DiskDiagnosis> diagnose_outlier_server(const Evidence& evidence, LatencyPart part) {
@@ -161,10 +172,11 @@ std::optional<DiskDiagnosis> diagnose_outlier_server(const Evidence& evidence, L
     std::ranges::sort(means);
     const auto [highest, server] = means.back();
     const double median = means[(means.size() - 1) / 2].first;
-    if (highest < std::max(kMinSlowSeconds, kOutlierFactor * median)) {
+    const bool is_device = part == LatencyPart::kDevice;
+    if (highest < std::max(kMinSlowSeconds, kOutlierFactor * median) ||
+        (is_device && has_surplus_queue(evidence, server))) {
       continue;
     }
-    const bool is_device = part == LatencyPart::kDevice;
     const std::string& name = evidence.state.pool.get_map().servers(server).name();
     return DiskDiagnosis{
         is_device ? "slow_server" : "server_network",

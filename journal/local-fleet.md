@@ -49,6 +49,18 @@ lasts one ping timeout, and the next follows after 1.5 to 3 s. That replaces the
 **Handshake threads.** A process has up to five, so a burst had five times the weight of the event loop. They now share the weight of one thread, which is nice 7 for five.
 A fixed nice 10 was rejected on paper: the single thread of a saturated coordinator with one core would get a tenth of it, and need 9 s for 640 handshakes.
 
+## Results
+
+Commit 22b82bf has the changes above, and I/O threads that a preempted loop does not use. It alternated with the same commit plus the new [read steering](read-steering.md) and the removal of two mechanisms.
+
+| | Windows met, % | Utilization, % | Longest stall, s | Runs of misses with an event | Stolen, s |
+| --- | --- | --- | --- | --- | --- |
+| 22b82bf | **99.46**, 100, 100 | **93.6**, 97.5, 97.7 | 7.8, 7.4, 7.3 | all 124 | 6, 2, 3 |
+| with the steering | **99.99**, 100, **99.99** | 97.4, 97.7, 97.7 | 7.1, 7.3, 7.3 | all 105 | 9, 9, 4 |
+
+Most of those runs of misses are in the exemption after the server's kill. The first run was slow from its start, without stolen time: the closed loops reached 12,000 units/s before the storm, against 19,000.
+Each 99.99 is two windows of one disk, at 99.5 and 99.9% of what they owed: one in the second after the paths' loss, and one at 69.6 s without a fault.
+
 ## Wrong guesses
 
 - "The machine is out of CPU time." A fifth of it was idle in the run that met 17%. `/proc/stat` hid that, because it counts a wait in io_uring as iowait.

@@ -83,9 +83,9 @@ TEST_F(UnmetReport, Overcommitted) {
 }
 
 TEST_F(UnmetReport, RebuildThatOutlastsItsFailoverIsNoCause) {
-  SimDisk& archive = cluster.add_disk({.size_bytes = 96 * kMiB});
-  ASSERT_TRUE(archive.write_range({0, archive.get_size()}));
-  start_flow(3000, 0);
+  SimDisk& disk = cluster.add_disk({.size_bytes = 96 * kMiB, .reservation = 3000});
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  disk.start_workload({.queue_depth = 64, .sizes = {{kSectorBytes}}});
   start_flow(3000, 0);
   cluster.get_server(1).crash();
   cluster.run_for(9s);

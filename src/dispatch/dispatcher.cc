@@ -24,6 +24,9 @@ class HostDispatcher final : public Dispatcher {
   std::unique_ptr<Flow> create_flow(DiskId disk, DiskSession& session, FlowShare share) override {
     return std::make_unique<ScheduledFlow>(context_, disk, session, share);
   }
+  bool is_saturated(Time now) const override {
+    return context_.gate.get_budget().was_at_floor(now);
+  }
 
  private:
   void resume_flows() {

@@ -97,6 +97,8 @@ class Dispatcher {
 
   /// `session` outlives the flow, and the flow is destroyed before the dispatcher.
   virtual std::unique_ptr<Flow> create_flow(DiskId disk, DiskSession& session, FlowShare share) = 0;
+  /// Returns true if this host's own delay has recently cut its surplus to the floor.
+  virtual bool is_saturated(Time now) const = 0;
 };
 
 /// Takes over `pool`'s progress callback.

@@ -141,7 +141,8 @@ std::optional<double> FlowMeter::evaluate_space_wait(Time now) {
 
 Duration FlowMeter::update_loop_lag(Time now) {
   const Duration lag = reservation_ > 0 ? context_.loop_lag.measure_lag(now) : 0ns;
-  detector_.set_loop_lag(lag, context_.loop_lag.get_mean_lag());
+  detector_.set_loop_lag(lag, context_.loop_lag.get_mean_lag(),
+                         context_.dispatcher.is_saturated(now));
   return lag;
 }
 

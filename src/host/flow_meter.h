@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "dispatch/dispatcher.h"
 #include "host/latency_recorder.h"
 #include "protocol/control.pb.h"
 #include "qos/limiter.h"
@@ -15,6 +16,7 @@ namespace flowdisk::host {
 /// What the meters of one host share.
 struct MeterContext {
   LoopLagMeter loop_lag;
+  const Dispatcher& dispatcher;
   IdleLatencyEstimator idle_latency;
   /// Asks for a demand report: in the normal period, or sooner if `is_urgent`.
   Callback<void(bool is_urgent)> request_report;

@@ -27,7 +27,7 @@ struct HostContext {
   Callback<bool(const std::string&)> is_process_running;
   GuestLinks guest_links;
   Callback<std::string(const std::string&)> describe_process;
-  MeterContext meters{LoopLagMeter(loop)};
+  MeterContext meters{LoopLagMeter(loop), dispatcher};
   /// Sends a status to the manager once the current state is durable, or cannot be saved.
   Callback<void(pb::AttachmentStatus)> report_status;
   /// Runs when the `get_client_count()` of any disk may have changed.

@@ -76,14 +76,14 @@ class ClientQueue {
     return depth_ > 0 ? Time::max() : completion_time_ + refill_delay;
   }
   /// Returns the part of the time between the two latest events, `start_time` and `end_time`, in
-  /// which the client was sending and had left a slot free for half of `refill_delay`.
-  Duration measure_vacant_time(Time start_time, Time end_time, Duration refill_delay) const {
+  /// which the client was sending and had left a slot free for `min_vacancy`.
+  Duration measure_vacant_time(Time start_time, Time end_time, Duration refill_delay,
+                               Duration min_vacancy) const {
     if (vacancies_.empty()) {
       return 0ns;
     }
-    return std::max<Duration>(0ns,
-                              std::min(end_time, arrival_time_ + refill_delay) -
-                                  std::max(start_time, vacancies_.front().time + refill_delay / 2));
+    return std::max<Duration>(0ns, std::min(end_time, arrival_time_ + refill_delay) -
+                                       std::max(start_time, vacancies_.front().time + min_vacancy));
   }
 
  private:

@@ -51,6 +51,8 @@ class SurplusBudget {
   double get_assumed_capacity() const { return std::max(get_capacity(), nominal_rate_); }
   /// Returns true if this node's delay has held surplus back within about the last second.
   bool is_limiting(Time now) const { return limit_time_ > now - kTrendTime; }
+  /// Returns true if the delay has cut the surplus to its floor within about the last second.
+  bool was_at_floor(Time now) const { return floor_time_ > now - kTrendTime; }
   /// Returns true while this node delays a late flow beyond its bound even without surplus.
   bool is_overloaded(Time now) const { return overload_time_ > now - kTrendTime; }
 
@@ -108,6 +110,8 @@ class SurplusBudget {
   Time excess_time_ = Time::min();
   Time shortfall_time_ = Time::min();
   Time overload_time_ = Time::min();
+  /// The latest time at which the delay allowed no more than `min_rate_`.
+  Time floor_time_ = Time::min();
 };
 
 }  // namespace flowdisk

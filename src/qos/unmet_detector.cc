@@ -74,8 +74,11 @@ void UnmetDetector::extend_demand(Time now) {
   }
 }
 
-void UnmetDetector::set_loop_lag(Duration latest_lag, Duration mean_lag) {
+void UnmetDetector::set_loop_lag(Duration latest_lag, Duration mean_lag, bool is_saturated) {
   refill_delay_ = client_delay_ + std::max(kRefillLagFactor * mean_lag, 2 * latest_lag);
+  // With the agent's whole delay, a paced client looks like a closed loop. Only a saturated host
+  // cannot shorten that delay by admitting less surplus.
+  min_vacancy_ = refill_delay_ - (is_saturated ? client_delay_ : refill_delay_) / 2;
 }
 
 void UnmetDetector::record_arrival(RequestCost cost, Duration unseen_time, Time now) {
@@ -237,7 +240,8 @@ void UnmetDetector::advance_time(Time now) {
   }
   const Time end_time = queue_.get_full_end_time(refill_delay_);
   if (end_time >= now) {
-    totals_.vacant_time += queue_.measure_vacant_time(previous_time, now, refill_delay_);
+    totals_.vacant_time +=
+        queue_.measure_vacant_time(previous_time, now, refill_delay_, min_vacancy_);
   } else {
     end_full_period(std::max(end_time - refill_delay_, full_period_->resumption.time));
   }

@@ -57,8 +57,8 @@ class UnmetDetector {
   void set_bandwidth(double bandwidth) { bandwidth_ = bandwidth; }
 
   /// From `LoopLagMeter`. Call it before each of the following: a slot that stays free while the
-  /// agent does not read proves nothing.
-  void set_loop_lag(Duration latest_lag, Duration mean_lag);
+  /// agent does not read proves nothing. `is_saturated` is `Dispatcher::is_saturated`.
+  void set_loop_lag(Duration latest_lag, Duration mean_lag, bool is_saturated = false);
   /// The request may have waited for `unseen_time` before the agent read it.
   void record_arrival(RequestCost cost, Duration unseen_time, Time now);
   /// `latency_allowance` is from `IdleLatencyEstimator`.
@@ -163,6 +163,8 @@ class UnmetDetector {
   /// The client's own part, and that with the agent's.
   Duration client_delay_{};
   Duration refill_delay_{};
+  /// A slot that is free for longer lowers the demand.
+  Duration min_vacancy_{};
   std::optional<FullPeriod> full_period_;
   /// The latest one that lasted for a while, and its end.
   std::optional<FullPeriod> previous_period_;

@@ -10,6 +10,15 @@ namespace {
 
 constexpr Duration kThreadRetryDelay = 60s;
 
+void prefetch_transfers(std::span<const std::shared_ptr<Transfer>> transfers) {
+  for (const auto& transfer : transfers) {
+    __builtin_prefetch(transfer.get());
+  }
+  for (const auto& transfer : transfers) {
+    transfer->prefetch_state();
+  }
+}
+
 }  // namespace
 
 TransferExecutor::TransferExecutor(LinuxLoop& loop, uint32_t max_thread_count,
@@ -124,6 +133,7 @@ void TransferExecutor::start_transfer(std::shared_ptr<Transfer> transfer, bool i
 }
 
 void TransferExecutor::finish_offloaded_transfers(Batch transfers) {
+  prefetch_transfers(transfers);
   for (auto& transfer : transfers) {
     if (transfer->is_surplus_) {
       surplus_results_.push_back(std::move(transfer));
@@ -227,6 +237,7 @@ void TransferExecutor::run_thread() {
     if (transfers.empty()) {
       return;
     }
+    prefetch_transfers(transfers);
     for (const auto& transfer : transfers) {
       run_transfer(*transfer, *buffers, true);
     }

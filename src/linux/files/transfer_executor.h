@@ -32,6 +32,9 @@ class Transfer {
   virtual void run(TransferBuffers& buffers, bool is_offloaded) = 0;
   /// Runs on the loop's thread.
   virtual void finish() = 0;
+  /// Runs on any thread, before a batch's `run` or `finish` calls. Each cache line that the other
+  /// thread has written costs 100 ns or more, unless the misses overlap.
+  virtual void prefetch_state() const {}
 
  private:
   friend class TransferExecutor;

@@ -13,6 +13,15 @@ namespace {
 /// An I/O thread delays no event, so it transfers several batches for one wake-up.
 constexpr int kOffloadedBatchCount = 4;
 
+/// About the size of a `FrameDecoder`.
+constexpr size_t kPrefetchedDecoderBytes = 192;
+
+void prefetch_bytes(const void* start, size_t size) {
+  for (size_t offset = 0; offset < size; offset += 64) {
+    __builtin_prefetch(static_cast<const char*>(start) + offset);
+  }
+}
+
 enum class TransferState : uint8_t { kIdle, kScheduled, kRunning };
 
 /// The state of a connection. Its scheduled and running transfers keep it alive. I/O threads touch
@@ -100,6 +109,10 @@ class Stream final : public std::enable_shared_from_this<Stream> {
       }
     }
     void finish() override { stream.finish_receive(); }
+    void prefetch_state() const override {
+      prefetch_bytes(&stream, sizeof(stream));
+      prefetch_bytes(decoder.get(), decoder ? kPrefetchedDecoderBytes : 0);
+    }
 
     Stream& stream;
     // These stay set if reading was disabled while an I/O thread ran the transfer.
@@ -123,6 +136,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
       } while (--batch_count > 0 && result == true && stream.transport_->get_unsent_bytes() > 0);
     }
     void finish() override { stream.finish_send(result); }
+    void prefetch_state() const override { prefetch_bytes(&stream, sizeof(stream)); }
 
     Stream& stream;
     Result<bool> result;

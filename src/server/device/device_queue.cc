@@ -242,8 +242,13 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   }
 
   void start_jobs(Time now) {
+    bool is_log_full = false;
+    // A client's read does not change the store's need for maintenance.
+    bool follows_client_read = false;
     while (has_room(true)) {
-      const bool is_log_full = schedule_maintenance();
+      if (!follows_client_read) {
+        is_log_full = schedule_maintenance();
+      }
       for (; !is_log_full && !held_writes_.empty(); held_writes_.pop_front()) {
         scheduler_.push(*held_writes_.front(), now);
       }
@@ -253,6 +258,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
         return;
       }
       auto& entry = static_cast<Entry&>(*job);
+      follows_client_read = entry.tag.job_class == JobClass::kClient && !entry.tag.is_write;
       if (entry.job->is_cancelled()) {
         finish_entry(entry);
       } else if (is_log_full && entry.tag.is_write && reason == Reason::kDue) {

@@ -5,3 +5,6 @@ target_link_libraries(flowdisk-roofline PRIVATE flowdisk_linux benchmark::benchm
 
 add_executable(flowdisk-network-benchmark network_benchmark.cc)
 target_link_libraries(flowdisk-network-benchmark PRIVATE flowdisk_linux flowdisk_config)
+
+add_executable(flowdisk-server-load server_load.cc)
+target_link_libraries(flowdisk-server-load PRIVATE flowdisk_linux flowdisk_protocol flowdisk_config)

@@ -1,2 +1,3 @@
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET GLOBAL liburing)
-flowdisk_add_library(linux flowdisk_runtime PkgConfig::uring OpenSSL::SSL)
+pkg_check_modules(gcrypt REQUIRED IMPORTED_TARGET GLOBAL libgcrypt)
+flowdisk_add_library(linux flowdisk_runtime PkgConfig::uring PkgConfig::gcrypt OpenSSL::SSL)

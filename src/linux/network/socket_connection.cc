@@ -76,8 +76,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     bool prepare() override { return stream.prepare_receive(); }
     bool choose_offload(bool is_loop_overloaded) override {
       // Unencrypted receives gain no throughput on I/O threads (journal/io-threads.md).
-      const bool is_offloaded = (is_loop_overloaded && stream.transport_->is_encrypted()) ||
-                                stream.is_tls_in_use(stream.send_state_);
+      const bool is_offloaded = is_loop_overloaded && stream.transport_->is_encrypted();
       if (is_offloaded) {
         decoder = stream.get_handler().get_decoder();
       }
@@ -114,7 +113,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     explicit Sender(Stream& owner) : stream(owner) {}
     bool prepare() override { return stream.prepare_send(); }
     bool choose_offload(bool is_loop_overloaded) override {
-      return is_loop_overloaded || stream.is_tls_in_use(stream.receive_state_);
+      return is_loop_overloaded;
     }
     void run(TransferBuffers& buffers, bool is_offloaded) override {
       int batch_count = is_offloaded ? kOffloadedBatchCount : 1;
@@ -127,11 +126,6 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     Stream& stream;
     Result<bool> result;
   };
-
-  /// The loop's thread must not wait for the TLS session while an I/O thread uses it.
-  bool is_tls_in_use(TransferState state) const {
-    return state == TransferState::kRunning && transport_->is_encrypted();
-  }
 
   void handle_readable(uint32_t events) {
     is_readable_ = true;

@@ -28,6 +28,7 @@ class TlsHandshake::Session {
         request_(std::move(request)),
         tls_(SSL_new(&context.tls)) {
     FLOWDISK_CHECK(tls_ != nullptr);
+    key_recorder_.emplace(*tls_);
     // Without read-ahead, OpenSSL leaves the bytes after the mode byte in the socket.
     SSL_set_fd(tls_.get(), get_descriptor());
     if (request_.expected_peer) {
@@ -81,6 +82,12 @@ class TlsHandshake::Session {
                         get_role_name(peer_->role), peer_->name, request_.address,
                         describe_mode(peer_mode), describe_mode(mode));
     }
+    if (request_.is_encrypted) {
+      const Result<TrafficKeys> keys = key_recorder_->get_keys();
+      FLOWDISK_RETURN_IF_ERROR(keys);
+      stream_ = std::make_unique<TlsStream>(*keys);
+    }
+    tls_.reset();
     return 0;
   }
 
@@ -89,7 +96,7 @@ class TlsHandshake::Session {
     RevocationList::Watch watch = revocations_.watch_key(
         std::move(peer_key_), [descriptor = get_descriptor()] { shutdown(descriptor, SHUT_RDWR); });
     return {std::move(request_.descriptor),
-            request_.is_encrypted ? std::make_unique<TlsStream>(std::move(tls_)) : nullptr,
+            std::move(stream_),
             std::move(*peer_), std::move(request_.address), std::move(watch)};
   }
 
@@ -135,7 +142,10 @@ class TlsHandshake::Session {
 
   RevocationList& revocations_;
   HandshakeRequest request_;
+  std::optional<TrafficKeyRecorder> key_recorder_;
+  /// Null once the socket is established.
   SslPointer tls_;
+  std::unique_ptr<TlsStream> stream_;
   std::optional<Identity> peer_;
   KeyIdentity peer_key_;
   bool is_mode_sent_ = false;

@@ -1,54 +1,51 @@
-// The record layer of an established TLS connection, from memory to memory.
+// The record layer of an established TLS 1.3 connection, from memory to memory. OpenSSL's own needs
+// twice the CPU time, and a lock for both directions (journal/tls-record-layer.md).
 #pragma once
 
-#include <openssl/ssl.h>
+#include <sys/uio.h>
 
-#include <memory>
+#include <atomic>
 #include <span>
+#include <vector>
 
-#include "base/buffer.h"
-#include "base/error.h"
+#include "linux/tls/record_cipher.h"
 
 namespace flowdisk {
 
-struct SslDeleter {
-  void operator()(SSL* session) const { SSL_free(session); }
-  void operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
-};
-
-using SslPointer = std::unique_ptr<SSL, SslDeleter>;
-using SslContextPointer = std::unique_ptr<SSL_CTX, SslDeleter>;
-
+/// One thread may encrypt while another decrypts.
 class TlsStream {
  public:
   static constexpr size_t kMaxRecordBytes = 16384;
-  /// Covers a record's header and tag, and a key update before it.
-  static constexpr size_t kMaxRecordOverhead = 128;
+  /// Covers the header, type, padding and tag of a received record, and those of a sent record with
+  /// a key update before it.
+  static constexpr size_t kMaxRecordOverhead = RecordCipher::kHeaderBytes + 256;
   /// Half of the 2^24.5 records that RFC 8446, section 5.5, allows for one AES-GCM key.
   static constexpr uint64_t kRecordsPerKey = 1 << 23;
 
-  /// The handshake of `session` has ended, and it has buffered no bytes.
-  explicit TlsStream(SslPointer session, uint64_t records_per_key = kRecordsPerKey);
-  TlsStream(const TlsStream&) = delete;
-  TlsStream& operator=(const TlsStream&) = delete;
+  explicit TlsStream(const TrafficKeys& keys, uint64_t records_per_key = kRecordsPerKey)
+      : sender_(keys.send), records_per_key_(records_per_key), receiver_(keys.receive) {}
 
   /// Writes one record to `output` and returns its size. `plaintext` has 1 to `kMaxRecordBytes`
   /// bytes, and `output` has `kMaxRecordOverhead` more.
-  Result<size_t> encrypt(ByteSpan plaintext, std::span<std::byte> output);
+  size_t encrypt(std::span<const iovec> plaintext, std::span<std::byte> output);
   /// Consumes all of `ciphertext` and returns the size of the plaintext of the records that it
-  /// completes. `output` has `kMaxRecordBytes` more bytes than `ciphertext`.
+  /// completes. `output` has `kMaxRecordBytes + kMaxRecordOverhead` more bytes than `ciphertext`.
+  /// Every call after an error fails.
   Result<size_t> decrypt(ByteSpan ciphertext, std::span<std::byte> output);
 
  private:
-  static const BIO_METHOD* get_transport_method();
-  static int read_transport(BIO* transport, char* data, size_t size, size_t* read_size);
-  static int write_transport(BIO* transport, const char* data, size_t size, size_t* written_size);
+  size_t write_record(std::span<const iovec> content, uint8_t type, std::span<std::byte> output);
+  /// Removes the rest of the current record from `input`. Returns that record if it is complete.
+  Result<ByteSpan> take_record(ByteSpan& input);
+  /// Returns the size of the application data that it has written to `output`.
+  Result<size_t> read_record(ByteSpan record, std::span<std::byte> output);
 
-  SslPointer session_;
-  ByteSpan input_;
-  std::span<std::byte> output_;
+  RecordCipher sender_;
   const uint64_t records_per_key_;
-  uint64_t record_count_ = 0;
+  std::atomic<bool> is_key_update_requested_ = false;
+  RecordCipher receiver_;
+  std::vector<std::byte> partial_record_;
+  bool has_failed_ = false;
 };
 
 }  // namespace flowdisk

@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "base/page_pool.h"
+
 namespace flowdisk {
 namespace {
 
@@ -38,6 +40,7 @@ HeapTrimmer::HeapTrimmer(EventLoop& loop) : timer_(loop, [this] { check_heap(); 
 
 void HeapTrimmer::check_heap() {
   timer_.start_after(kCheckInterval);
+  trim_page_pool();
   excess_count_ = has_excess_memory() ? excess_count_ + 1 : 0;
   if (excess_count_ == kMinExcessCount) {
     excess_count_ = 0;

@@ -177,8 +177,10 @@ class NodeProcess {
 
   void run_server() {
     create_directory_tree(self_.device.parent_path());
-    const auto storage =
-        get_or_throw(open_file_storage(*loop_, self_.device, self_.device_size.value_or(0)));
+    const bool has_threads = self_.io_thread_count.value_or(get_default_io_thread_count()) > 0;
+    const auto storage = get_or_throw(
+        open_file_storage(*loop_, self_.device, self_.device_size.value_or(0),
+                          has_threads ? std::optional(StorageOffloadThreshold{}) : std::nullopt));
     const uint64_t device_bytes = storage->get_size();
     auto [writable_bytes, device_warning] = allocate_device(device_bytes);
     const auto metadata = connect_metadata();

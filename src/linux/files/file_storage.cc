@@ -3,10 +3,13 @@
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
 #include <sys/vfs.h>
 
 #include <cerrno>
+#include <climits>
 #include <deque>
+#include <numeric>
 
 #include "base/lifetime.h"
 #include "linux/files/device_geometry.h"
@@ -30,9 +33,22 @@ bool is_memory_file(const FileDescriptor& file) {
 /// io_uring can complete an operation on a healthy device with these, which is known for SCSI.
 bool is_transient_error(int result) { return result == -EAGAIN || result == -EINTR; }
 
+bool is_aligned(const Buffer& buffer) {
+  return (reinterpret_cast<uintptr_t>(buffer.data()) | buffer.size()) % kStorageAlignment == 0;
+}
+
+std::vector<iovec> list_vectors(std::span<const Buffer> parts) {
+  std::vector<iovec> vectors;
+  vectors.reserve(parts.size());
+  for (const Buffer& part : parts) {
+    vectors.push_back({part.data(), part.size()});
+  }
+  return vectors;
+}
+
 class FileStorage final : public Storage {
  public:
-  FileStorage(LinuxLoop& loop, FileDescriptor file, std::string path, uint64_t size)
+  FileStorage(LinuxLoop& loop, std::shared_ptr<const FileDescriptor> file, std::string path, uint64_t size)
       : loop_(loop),
         ring_(loop.get_ring()),
         file_(std::move(file)),
@@ -45,25 +61,36 @@ class FileStorage final : public Storage {
   uint64_t get_size() const override { return size_; }
 
   void read(uint64_t offset, Buffer destination, CompletionCallback on_done) override {
-    transfer({IORING_OP_READ, 0, offset, std::move(destination), std::move(on_done)});
+    transfer({.offset = offset, .parts = {std::move(destination)}, .on_done = std::move(on_done)});
   }
 
   void write(uint64_t offset, Buffer source, CompletionCallback on_done) override {
-    transfer({IORING_OP_WRITE, 0, offset, std::move(source), std::move(on_done)});
+    transfer({true, 0, offset, {std::move(source)}, std::move(on_done)});
   }
 
   void write_durably(uint64_t offset, Buffer source, CompletionCallback on_done) override {
-    transfer({IORING_OP_WRITE, RWF_DSYNC, offset, std::move(source), std::move(on_done)});
+    transfer({true, RWF_DSYNC, offset, {std::move(source)}, std::move(on_done)});
+  }
+
+  void write_parts(uint64_t offset, std::vector<Buffer> parts, bool is_durable,
+                   CompletionCallback on_done) override {
+    Transfer request{true, is_durable ? RWF_DSYNC : 0, offset, {}, std::move(on_done)};
+    if (parts.size() <= IOV_MAX && std::ranges::all_of(parts, is_aligned)) {
+      request.parts.assign(std::move_iterator(parts.begin()), std::move_iterator(parts.end()));
+    } else {
+      request.parts = {concatenate_parts(parts)};
+    }
+    transfer(std::move(request));
   }
 
   void sync(CompletionCallback on_done) override {
     if (is_memory_file_) {
-      queue_copy({.on_done = std::move(on_done)});
+      queue_copy({.parts = {Buffer()}, .on_done = std::move(on_done)});
       return;
     }
     ring_.start(
         [this](io_uring_sqe* submission) {
-          io_uring_prep_fsync(submission, file_.get(), IORING_FSYNC_DATASYNC);
+          io_uring_prep_fsync(submission, file_->get(), IORING_FSYNC_DATASYNC);
         },
         lifetime_.guard([this, on_done = std::move(on_done)](int result, bool) mutable {
           if (is_transient_error(result)) {
@@ -75,31 +102,46 @@ class FileStorage final : public Storage {
 
  private:
   struct Transfer {
-    int opcode;
-    int flags;
-    uint64_t offset;
-    Buffer buffer;
+    bool is_write = false;
+    int flags = 0;
+    uint64_t offset = 0;
+    /// A read has one.
+    absl::InlinedVector<Buffer, 1> parts;
     CompletionCallback on_done;
+
+    size_t get_size() const {
+      return std::transform_reduce(parts.begin(), parts.end(), size_t{0}, std::plus(),
+                                   std::mem_fn(&Buffer::size));
+    }
   };
 
   void transfer(Transfer request) {
-    std::byte* const data = request.buffer.data();
-    const size_t size = request.buffer.size();
+    const size_t size = request.get_size();
     const uint64_t offset = request.offset;
-    FLOWDISK_CHECK((reinterpret_cast<uintptr_t>(data) | size | offset) % kStorageAlignment == 0);
+    FLOWDISK_CHECK(offset % kStorageAlignment == 0 && std::ranges::all_of(request.parts, is_aligned));
     FLOWDISK_CHECK(size <= size_ && offset <= size_ - size);
     if (is_memory_file_) {
       queue_copy(std::move(request));
       return;
     }
-    const auto prepare = [&, opcode = request.opcode, flags = request.flags](io_uring_sqe* entry) {
-      io_uring_prep_rw(opcode, entry, file_.get(), data, std::min(size, kGiB), offset);
+    std::vector<iovec> vectors =
+        request.parts.size() > 1 ? list_vectors(request.parts) : std::vector<iovec>();
+    // The kernel shortens a vectored write that exceeds its limit.
+    const auto prepare = [&, is_write = request.is_write, flags = request.flags,
+                          data = request.parts.front().data(),
+                          list = std::span(vectors)](io_uring_sqe* entry) {
+      if (list.empty()) {
+        io_uring_prep_rw(is_write ? IORING_OP_WRITE : IORING_OP_READ, entry, file_->get(), data,
+                         std::min(size, kGiB), offset);
+      } else {
+        io_uring_prep_writev(entry, file_->get(), list.data(), list.size(), offset);
+      }
       entry->rw_flags = flags;
     };
-    ring_.start(prepare,
-                lifetime_.guard([this, request = std::move(request)](int result, bool) mutable {
-                  handle_transferred(std::move(request), result);
-                }));
+    ring_.start(prepare, lifetime_.guard([this, request = std::move(request),
+                                          vectors = std::move(vectors)](int result, bool) mutable {
+      handle_transferred(std::move(request), result);
+    }));
   }
 
   void queue_copy(Transfer request) {
@@ -112,13 +154,9 @@ class FileStorage final : public Storage {
     for (size_t byte_count = 0; byte_count < kCopyBatchBytes && !pending_copies_.empty();) {
       Transfer request = std::move(pending_copies_.front());
       pending_copies_.pop_front();
-      const Buffer& buffer = request.buffer;
-      byte_count += std::max(buffer.size(), kStorageAlignment);
-      const ssize_t result =
-          request.opcode == IORING_OP_READ
-              ? pread(file_.get(), buffer.data(), buffer.size(), request.offset)
-              : pwrite(file_.get(), buffer.data(), buffer.size(), request.offset);
-      handle_transferred(std::move(request), result < 0 ? -errno : result);
+      byte_count += std::max(request.get_size(), kStorageAlignment);
+      const ssize_t result = copy_bytes(request);
+      handle_transferred(std::move(request), result);
       if (token.expired()) {
         return;
       }
@@ -128,32 +166,46 @@ class FileStorage final : public Storage {
     }
   }
 
+  /// Returns the byte count, or the negative error number.
+  ssize_t copy_bytes(const Transfer& request) const {
+    if (!request.is_write) {
+      const Buffer& buffer = request.parts.front();
+      const ssize_t result = pread(file_->get(), buffer.data(), buffer.size(), request.offset);
+      return result < 0 ? -errno : result;
+    }
+    const std::vector<iovec> vectors = list_vectors(request.parts);
+    const ssize_t result = pwritev(file_->get(), vectors.data(), vectors.size(), request.offset);
+    return result < 0 ? -errno : result;
+  }
+
   void handle_transferred(Transfer request, int result) {
-    const size_t size = request.buffer.size();
+    const size_t size = request.get_size();
     if (std::cmp_equal(result, size)) {
       request.on_done({});
     } else if (is_transient_error(result)) {
       transfer(std::move(request));
     } else if (result > 0 && result % kStorageAlignment == 0) {
       request.offset += result;
-      request.buffer = request.buffer.slice(result, size - result);
+      const Buffer whole =
+          request.parts.size() == 1 ? request.parts.front() : concatenate_parts(request.parts);
+      request.parts = {whole.slice(result, size - result)};
       transfer(std::move(request));
     } else {
       const std::string action =
           fmt::format("cannot {} {} bytes at offset {} of",
-                      request.opcode == IORING_OP_READ ? "read" : "write", size, request.offset);
+                      request.is_write ? "write" : "read", size, request.offset);
       request.on_done(make_system_error(result < 0 ? -result : EIO, action, path_));
     }
   }
 
   LinuxLoop& loop_;
   Ring& ring_;
-  FileDescriptor file_;
+  const std::shared_ptr<const FileDescriptor> file_;
   const std::string path_;
   const uint64_t size_;
   /// io_uring hands every tmpfs operation to a kernel thread, which costs more than the copy. Such
   /// a file is therefore accessed synchronously. See journal/data-path-speed.md.
-  const bool is_memory_file_ = is_memory_file(file_);
+  const bool is_memory_file_ = is_memory_file(*file_);
   std::deque<Transfer> pending_copies_;
   Timer copy_timer_{loop_, [this] { run_copies(); }};
   Lifetime lifetime_;
@@ -178,7 +230,7 @@ Result<FileDescriptor> open_direct(const std::string& path, bool may_create) {
 }  // namespace
 
 Result<std::unique_ptr<Storage>> open_file_storage(LinuxLoop& loop, const std::string& path,
-                                                   uint64_t creation_bytes) {
+                                                   uint64_t creation_bytes, std::optional<StorageOffloadThreshold> threshold) {
   Result<FileDescriptor> file = open_direct(path, creation_bytes > 0);
   if (!file) {
     return std::unexpected(file.error());
@@ -199,8 +251,12 @@ Result<std::unique_ptr<Storage>> open_file_storage(LinuxLoop& loop, const std::s
       return std::unexpected(synced.error());
     }
   }
-  return std::make_unique<FileStorage>(loop, std::move(*file), path,
-                                       size - size % kStorageAlignment);
+  const auto create_storage = [shared = std::make_shared<const FileDescriptor>(std::move(*file)),
+                               path, size](LinuxLoop& owner) -> std::unique_ptr<Storage> {
+    return std::make_unique<FileStorage>(owner, shared, path, size - size % kStorageAlignment);
+  };
+  return threshold ? create_threaded_storage(loop, create_storage, *threshold)
+                   : create_storage(loop);
 }
 
 }  // namespace flowdisk

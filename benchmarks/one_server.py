@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Measures one storage server against many synthetic hosts, with TLS, for several builds in turn.
-Every read is verified. The hosts write to this server only, so each run has a new pool."""
+Every read is verified. The hosts write to this server only, so its partner stays idle."""
 
 import argparse
 import base64
@@ -13,7 +13,6 @@ import tempfile
 import time
 import tomllib
 import urllib.request
-from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -50,7 +49,7 @@ def parse_arguments() -> argparse.Namespace:
         default=[f"new={DEFAULT_PROGRAM}"],
         help="LABEL=PROGRAM, optionally followed by options of `cluster up`",
     )
-    parser.add_argument("--dir", default="/dev/shm", help="needs 2 GiB")
+    parser.add_argument("--dir", default="/dev/shm", help="needs 2 GiB for each build")
     parser.add_argument("--hosts", type=int, default=400)
     parser.add_argument("--server-cores", type=int, default=6, help="the hosts get the others")
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=["mix", "read"])
@@ -154,25 +153,30 @@ def main() -> None:
     arguments = parse_arguments()
     cores = sorted(os.sched_getaffinity(0))
     os.sched_setaffinity(0, cores[arguments.server_cores :])
-    results: dict[str, dict[str, list[Figures]]] = defaultdict(lambda: defaultdict(list))
-    for build in arguments.builds * arguments.runs:
-        label, _, command = build.partition("=")
-        with (
-            tempfile.TemporaryDirectory(dir=arguments.dir) as directory,
-            start_pool(Path(directory), command, cores[: arguments.server_cores]) as system,
-            start_hosts(system, arguments.hosts) as hosts,
-        ):
-            read_line(hosts)
-            server_id = system.process_ids["server-0"][0]
-            for name in arguments.jobs:
+    with contextlib.ExitStack() as stack:
+        pools = {}
+        for label, _, command in (build.partition("=") for build in arguments.builds):
+            directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=arguments.dir)))
+            pool = start_pool(directory, command, cores[: arguments.server_cores])
+            pools[label] = stack.enter_context(pool)
+        # A server of 0.2.1 closes a connection after 20 s of silence, so the hosts start last.
+        hosts = {}
+        for label, system in pools.items():
+            hosts[label] = stack.enter_context(start_hosts(system, arguments.hosts))
+            read_line(hosts[label])
+        print(HEADER)
+        for name in arguments.jobs:
+            runs: dict[str, list[Figures]] = {label: [] for label in pools}
+            for label in list(pools) * arguments.runs:
+                server_id = pools[label].process_ids["server-0"][0]
                 profile = arguments.profile and f"{arguments.profile}-{label}-{name}"
-                figures = run_job(hosts, server_id, JOBS[name], arguments.seconds, profile)
-                results[name][label].append(figures)
-    print(HEADER)
-    for name, builds in results.items():
-        for label, runs in builds.items():
-            cells = [format_range([run[key] for run in runs], COLUMNS[key]) for key in COLUMNS]
-            print(f"| {name} | {label} | {' | '.join(cells)} |")
+                figures = run_job(hosts[label], server_id, JOBS[name], arguments.seconds, profile)
+                runs[label].append(figures)
+            for label, values in runs.items():
+                cells = [
+                    format_range([run[key] for run in values], COLUMNS[key]) for key in COLUMNS
+                ]
+                print(f"| {name} | {label} | {' | '.join(cells)} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -1,9 +1,9 @@
 // Many hosts in one process, which speak the real protocol to one server. `one_server.py` runs it.
 // Each host has one disk. Every request is due, and every read is compared with the latest write.
 // Each line of the standard input is a `Job`, and yields "start" and a line of JSON.
-#include <CLI/CLI.hpp>
 #include <absl/container/flat_hash_map.h>
 
+#include <CLI/CLI.hpp>
 #include <barrier>
 #include <deque>
 #include <iostream>
@@ -218,7 +218,8 @@ class HostGroup {
       const bool is_write = random_() % 100 < job_.write_percent;
       const uint64_t request_bytes = choose_request_bytes();
       const uint64_t length = std::min(request_bytes, kMaxFragmentBytes);
-      // A real request's fragments go to several servers, so this server gets each from another host.
+      // A real request's fragments go to several servers, so this server gets each from another
+      // host.
       for (uint64_t byte_count = 0; byte_count < request_bytes; byte_count += length) {
         start_random_fragment(is_write ? Operation::kWrite : Operation::kRead, length);
       }

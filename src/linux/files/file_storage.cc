@@ -48,7 +48,8 @@ std::vector<iovec> list_vectors(std::span<const Buffer> parts) {
 
 class FileStorage final : public Storage {
  public:
-  FileStorage(LinuxLoop& loop, std::shared_ptr<const FileDescriptor> file, std::string path, uint64_t size)
+  FileStorage(LinuxLoop& loop, std::shared_ptr<const FileDescriptor> file, std::string path,
+              uint64_t size)
       : loop_(loop),
         ring_(loop.get_ring()),
         file_(std::move(file)),
@@ -118,7 +119,8 @@ class FileStorage final : public Storage {
   void transfer(Transfer request) {
     const size_t size = request.get_size();
     const uint64_t offset = request.offset;
-    FLOWDISK_CHECK(offset % kStorageAlignment == 0 && std::ranges::all_of(request.parts, is_aligned));
+    FLOWDISK_CHECK(offset % kStorageAlignment == 0 &&
+                   std::ranges::all_of(request.parts, is_aligned));
     FLOWDISK_CHECK(size <= size_ && offset <= size_ - size);
     if (is_memory_file_) {
       queue_copy(std::move(request));
@@ -192,8 +194,8 @@ class FileStorage final : public Storage {
       transfer(std::move(request));
     } else {
       const std::string action =
-          fmt::format("cannot {} {} bytes at offset {} of",
-                      request.is_write ? "write" : "read", size, request.offset);
+          fmt::format("cannot {} {} bytes at offset {} of", request.is_write ? "write" : "read",
+                      size, request.offset);
       request.on_done(make_system_error(result < 0 ? -result : EIO, action, path_));
     }
   }
@@ -229,8 +231,9 @@ Result<FileDescriptor> open_direct(const std::string& path, bool may_create) {
 
 }  // namespace
 
-Result<std::unique_ptr<Storage>> open_file_storage(LinuxLoop& loop, const std::string& path,
-                                                   uint64_t creation_bytes, std::optional<StorageOffloadThreshold> threshold) {
+Result<std::unique_ptr<Storage>> open_file_storage(
+    LinuxLoop& loop, const std::string& path, uint64_t creation_bytes,
+    std::optional<StorageOffloadThreshold> threshold) {
   Result<FileDescriptor> file = open_direct(path, creation_bytes > 0);
   if (!file) {
     return std::unexpected(file.error());

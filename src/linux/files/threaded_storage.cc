@@ -11,8 +11,8 @@
 namespace flowdisk {
 namespace {
 
-/// Requests and results cross threads after this many bytes at the latest, so that both threads work
-/// on one device window at the same time.
+/// Requests and results cross threads after this many bytes at the latest, so that both threads
+/// work on one device window at the same time.
 constexpr size_t kMaxBatchBytes = 256 * kKiB;
 constexpr Duration kThreadRetryDelay = 60s;
 
@@ -47,11 +47,11 @@ void start_request(Storage& storage, Request request, Function on_done) {
     return storage.read_and_verify(request.offset, std::move(request.destination),
                                    std::move(request.blocks), std::move(on_done));
   }
-  storage.write_parts(request.offset, std::move(request.parts), request.is_durable,
-                      [on_done = std::move(on_done)](Result<> result) mutable {
-                        on_done(result ? Result<bool>(true)
-                                       : std::unexpected(std::move(result.error())));
-                      });
+  storage.write_parts(
+      request.offset, std::move(request.parts), request.is_durable,
+      [on_done = std::move(on_done)](Result<> result) mutable {
+        on_done(result ? Result<bool>(true) : std::unexpected(std::move(result.error())));
+      });
 }
 
 /// A thread with its own loop and storage.
@@ -76,8 +76,10 @@ class StorageThread {
   void post_requests(std::vector<Request> requests) {
     loop_->post([this, requests = std::move(requests)]() mutable {
       for (Request& request : requests) {
-        const auto on_done = [this, index = request.slot_index, size = request.size](
-                                 Result<bool> result) { add_completion({index, std::move(result)}, size); };
+        const auto on_done = [this, index = request.slot_index,
+                              size = request.size](Result<bool> result) {
+          add_completion({index, std::move(result)}, size);
+        };
         start_request(*storage_, std::move(request), on_done);
       }
     });
@@ -244,9 +246,10 @@ class ThreadedStorage final : public Storage {
     try {
       direction.thread = std::make_unique<StorageThread>(
           create_storage_, [this, &direction](std::vector<Completion> completions) {
-            loop_.post(lifetime_.guard([this, &direction, batch = std::move(completions)]() mutable {
-              finish_requests(direction, batch);
-            }));
+            loop_.post(
+                lifetime_.guard([this, &direction, batch = std::move(completions)]() mutable {
+                  finish_requests(direction, batch);
+                }));
           });
     } catch (const std::runtime_error& error) {
       spdlog::warn("cannot start a storage thread, and continuing without it: {}", error.what());

@@ -21,8 +21,8 @@ struct StorageOffloadThreshold {
 /// Returns a storage for use on `loop` only. All results access the same bytes.
 using StorageFactory = std::function<std::unique_ptr<Storage>(LinuxLoop& loop)>;
 
-/// A thread starts when it is first needed. If it cannot, `loop` does its work. The destructor waits
-/// for the operations that the kernel cannot cancel.
+/// A thread starts when it is first needed. If it cannot, `loop` does its work. The destructor
+/// waits for the operations that the kernel cannot cancel.
 std::unique_ptr<Storage> create_threaded_storage(LinuxLoop& loop, StorageFactory create_storage,
                                                  StorageOffloadThreshold threshold);
 

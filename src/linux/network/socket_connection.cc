@@ -112,9 +112,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   struct Sender final : Transfer {
     explicit Sender(Stream& owner) : stream(owner) {}
     bool prepare() override { return stream.prepare_send(); }
-    bool choose_offload(bool is_loop_overloaded) override {
-      return is_loop_overloaded;
-    }
+    bool choose_offload(bool is_loop_overloaded) override { return is_loop_overloaded; }
     void run(TransferBuffers& buffers, bool is_offloaded) override {
       int batch_count = is_offloaded ? kOffloadedBatchCount : 1;
       do {

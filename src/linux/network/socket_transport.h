@@ -48,7 +48,8 @@ struct TransferBuffers {
   /// others.
   static constexpr size_t kBatchBytes = 256 * kKiB;
 
-  using Array = std::array<std::byte, kBatchBytes + TlsStream::kMaxRecordBytes + TlsStream::kMaxRecordOverhead>;
+  using Array = std::array<std::byte, kBatchBytes + TlsStream::kMaxRecordBytes +
+                                          TlsStream::kMaxRecordOverhead>;
 
   Array ciphertext;
   Array plaintext;

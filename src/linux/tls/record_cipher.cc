@@ -81,7 +81,8 @@ void RecordCipher::encrypt_record(std::span<std::byte> record) {
 bool RecordCipher::decrypt_record(ByteSpan record, std::byte* output) {
   const size_t size = record.size() - kHeaderBytes - kTagBytes;
   start_record(record.first(kHeaderBytes));
-  return gcry_cipher_decrypt(handle_.get(), output, size, record.data() + kHeaderBytes, size) == 0 &&
+  return gcry_cipher_decrypt(handle_.get(), output, size, record.data() + kHeaderBytes, size) ==
+             0 &&
          gcry_cipher_checktag(handle_.get(), record.last(kTagBytes).data(), kTagBytes) == 0;
 }
 

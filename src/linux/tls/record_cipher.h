@@ -25,8 +25,8 @@ class RecordCipher {
 
   /// `record` has room for the header, then the inner plaintext, and then room for the tag.
   void encrypt_record(std::span<std::byte> record);
-  /// `record` has at least a header and a tag. Writes its inner plaintext to `output`, which must be
-  /// discarded if the result is false.
+  /// `record` has at least a header and a tag. Writes its inner plaintext to `output`, which must
+  /// be discarded if the result is false.
   bool decrypt_record(ByteSpan record, std::byte* output);
 
  private:

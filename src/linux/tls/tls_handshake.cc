@@ -95,9 +95,8 @@ class TlsHandshake::Session {
     // The connection then sees the end of the stream, and the kernel refuses further bytes.
     RevocationList::Watch watch = revocations_.watch_key(
         std::move(peer_key_), [descriptor = get_descriptor()] { shutdown(descriptor, SHUT_RDWR); });
-    return {std::move(request_.descriptor),
-            std::move(stream_),
-            std::move(*peer_), std::move(request_.address), std::move(watch)};
+    return {std::move(request_.descriptor), std::move(stream_), std::move(*peer_),
+            std::move(request_.address), std::move(watch)};
   }
 
  private:

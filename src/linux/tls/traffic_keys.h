@@ -45,8 +45,8 @@ class TrafficKeyRecorder {
   TrafficKeyRecorder(const TrafficKeyRecorder&) = delete;
   TrafficKeyRecorder& operator=(const TrafficKeyRecorder&) = delete;
 
-  /// Follows the handshake. The session must not be used afterwards, because it would repeat nonces.
-  /// Fails if it holds unread bytes, or has updated a key.
+  /// Follows the handshake. The session must not be used afterwards, because it would repeat
+  /// nonces. Fails if it holds unread bytes, or has updated a key.
   Result<TrafficKeys> get_keys() const;
 
  private:

@@ -1,0 +1,1 @@
+flowdisk_add_test(base flowdisk_base)

@@ -306,10 +306,11 @@ void print_result(std::span<const Measurement> measurements, double seconds) {
                            total.unit_count / seconds, count / seconds,
                            total.latencies.at(count / 2) / 1us,
                            total.latencies.at(count * 99 / 100) / 1us, total.retry_count)
-            << std::endl;
+            << '\n';
 }
 
 [[noreturn]] void run_jobs(const Options& options) {
+  std::cout << std::unitbuf;
   const std::unique_ptr<LinuxLoop> clock = create_linux_loop().value();
   std::barrier barrier(options.thread_count + 1);
   Job job;
@@ -326,13 +327,13 @@ void print_result(std::span<const Measurement> measurements, double seconds) {
     }).detach();
   }
   barrier.arrive_and_wait();
-  std::cout << "ready" << std::endl;
+  std::cout << "ready" << '\n';
   while (std::cin >> job.requests_per_second >> job.depth >> job.request_kib >> job.write_percent >>
          job.seconds) {
     start_time = clock->now() + kWarmUpTime;
     barrier.arrive_and_wait();
     std::this_thread::sleep_for(start_time - clock->now());
-    std::cout << "start" << std::endl;
+    std::cout << "start" << '\n';
     barrier.arrive_and_wait();
     print_result(measurements, job.seconds);
   }

@@ -28,8 +28,9 @@ Buffer concatenate_parts(std::span<const Buffer> parts) {
 
 void Storage::read_and_verify(uint64_t offset, Buffer destination, BlockChecksums blocks,
                               VerificationCallback on_done) {
-  read(offset, destination,
-       [destination, blocks = std::move(blocks),
+  Buffer reference = destination;
+  read(offset, std::move(reference),
+       [destination = std::move(destination), blocks = std::move(blocks),
         on_done = std::move(on_done)](Result<> result) mutable {
          on_done(result ? Result<bool>(verify_blocks(destination.span(), blocks))
                         : std::unexpected(std::move(result.error())));

@@ -104,7 +104,8 @@ class StorageThread {
       loop_->add_flush_task([this] { flush_completions(); });
     }
     completions_.push_back(std::move(completion));
-    if ((completed_bytes_ += size) >= kMaxBatchBytes) {
+    completed_bytes_ += size;
+    if (completed_bytes_ >= kMaxBatchBytes) {
       flush_completions();
     }
   }

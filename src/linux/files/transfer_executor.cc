@@ -105,8 +105,8 @@ bool TransferExecutor::is_loop_overloaded(const Batch& transfers) const {
   for (const auto& transfer : transfers) {
     batch_duration += transfer->expected_duration_;
   }
-  return max_thread_count_ > 0 && loop_.get_utilization() >= threshold_.utilization &&
-         batch_duration >= threshold_.batch_duration;
+  return max_thread_count_ > 0 && batch_duration >= threshold_.batch_duration &&
+         loop_.should_offload(threshold_.utilization);
 }
 
 void TransferExecutor::start_transfer(std::shared_ptr<Transfer> transfer, bool is_loop_overloaded) {

@@ -14,6 +14,8 @@
 
 #include "base/checksum.h"
 #include "linux/file_descriptor.h"
+#include "linux/loop/contention_meter.h"
+#include "linux/loop/object_cache.h"
 #include "linux/loop/ring.h"
 #include "linux/loop/timer_heap.h"
 
@@ -44,12 +46,12 @@ uint64_t generate_seed() {
   return uint64_t{device()} << 32 | device();
 }
 
-/// Returns the time that this thread has waited for a core, or 0 if the kernel does not count it.
-Duration read_run_queue_time() {
+/// The times are 0 if the kernel does not count them.
+ThreadTimes read_thread_times(Duration busy_time = {}) {
   int64_t run_ns = 0;
   int64_t wait_ns = 0;
   std::ifstream("/proc/thread-self/schedstat") >> run_ns >> wait_ns;
-  return Duration(wait_ns);
+  return {busy_time, Duration(run_ns), Duration(wait_ns)};
 }
 
 class UringLoop final : public LinuxLoop {
@@ -83,6 +85,7 @@ class UringLoop final : public LinuxLoop {
   void cancel_timer(TimerId id) override { timers_.cancel(id); }
 
   void run() override {
+    const ObjectCache cache;
     while (!std::exchange(is_stopping_, false)) {
       const Time poll_time = wait_for_events();
       ring_->run_completions();
@@ -127,9 +130,20 @@ class UringLoop final : public LinuxLoop {
   Ring& get_ring() override { return *ring_; }
   void add_receive_task(Task task) override { receive_tasks_.push_back(std::move(task)); }
   void add_flush_task(Task task) override { flush_tasks_.push_back(std::move(task)); }
-  double get_utilization() const override { return utilization_; }
+
+  bool should_offload(double min_utilization) override {
+    if (utilization_ < min_utilization) {
+      return false;
+    }
+    if (utilization_time_ >= next_sample_time_) {
+      next_sample_time_ = utilization_time_ + ContentionMeter::kSampleInterval;
+      contention_.record_sample(read_thread_times(busy_time_));
+    }
+    return min_utilization == 0 || !contention_.is_contended();
+  }
+
   Duration get_busy_time() override {
-    const Duration total_wait_time = read_run_queue_time();
+    const Duration total_wait_time = read_thread_times().run_queue_time;
     const Duration wait_time = total_wait_time - std::exchange(run_queue_time_, total_wait_time);
     // A shorter wait is the latency of wake-ups, which a higher load makes rarer.
     if (2 * wait_time > busy_time_ - measured_busy_time_) {
@@ -241,8 +255,10 @@ class UringLoop final : public LinuxLoop {
   Duration busy_time_{};
   /// At the latest `get_busy_time`.
   Duration measured_busy_time_{};
-  Duration run_queue_time_ = read_run_queue_time();
+  Duration run_queue_time_ = read_thread_times().run_queue_time;
   Time utilization_time_ = now();
+  ContentionMeter contention_;
+  Time next_sample_time_;
 
   alignas(64) std::mutex posted_mutex_;
   std::vector<Task> posted_tasks_;

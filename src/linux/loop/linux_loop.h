@@ -39,8 +39,9 @@ class LinuxLoop : public EventLoop {
   virtual Ring& get_ring() = 0;
   virtual void add_receive_task(Task task) = 0;
   virtual void add_flush_task(Task task) = 0;
-  /// Returns the fraction of the last few milliseconds in which the loop did not wait for events.
-  virtual double get_utilization() const = 0;
+  /// Returns true if the loop has been busy for `min_utilization` of the last few milliseconds, and
+  /// has its core to itself. Always true for 0.
+  virtual bool should_offload(double min_utilization) = 0;
   /// Returns the cumulative time in which the loop did not wait for events. That includes its wait
   /// for a core between two calls in which it had to share one. Call it on the loop's thread.
   virtual Duration get_busy_time() = 0;

@@ -10,6 +10,8 @@ namespace flowdisk {
 namespace {
 
 constexpr size_t kKeyBytes = 16;
+/// Below this size, a copy costs less than two more calls of the cipher.
+constexpr size_t kMinUncopiedBytes = 2048;
 
 /// HKDF-Expand-Label with an empty context, of which the first `size` bytes are the result. One
 /// block of HKDF-Expand is one HMAC (RFC 5869, section 2.3).
@@ -66,16 +68,38 @@ void RecordCipher::start_record(ByteSpan header) {
                  gcry_cipher_authenticate(handle_.get(), header.data(), header.size()) == 0);
 }
 
-void RecordCipher::encrypt_record(std::span<std::byte> record) {
-  const size_t length = record.size() - kHeaderBytes;
+size_t RecordCipher::encrypt_record(std::span<const iovec> content, uint8_t type,
+                                    std::span<std::byte> output) {
+  size_t length = sizeof(type) + kTagBytes;
+  for (const iovec& part : content) {
+    length += part.iov_len;
+  }
+  FLOWDISK_CHECK(kHeaderBytes + length <= output.size());
   const std::array<uint8_t, kHeaderBytes> header{
       SSL3_RT_APPLICATION_DATA, TLS1_2_VERSION_MAJOR, TLS1_2_VERSION_MINOR,
       static_cast<uint8_t>(length >> 8), static_cast<uint8_t>(length)};
-  std::ranges::copy(view_bytes(header), record.begin());
+  std::byte* cursor = std::ranges::copy(view_bytes(header), output.data()).out;
   start_record(view_bytes(header));
-  FLOWDISK_CHECK(gcry_cipher_encrypt(handle_.get(), record.data() + kHeaderBytes,
-                                     length - kTagBytes, nullptr, 0) == 0 &&
-                 gcry_cipher_gettag(handle_.get(), record.last(kTagBytes).data(), kTagBytes) == 0);
+  // The bytes from here to `cursor` are copied plaintext.
+  std::byte* encrypted_end = cursor;
+  const auto encrypt_copied_bytes = [&] {
+    FLOWDISK_CHECK(
+        gcry_cipher_encrypt(handle_.get(), encrypted_end, cursor - encrypted_end, nullptr, 0) == 0);
+  };
+  for (const iovec& part : content) {
+    if (part.iov_len < kMinUncopiedBytes) {
+      cursor = std::copy_n(static_cast<const std::byte*>(part.iov_base), part.iov_len, cursor);
+      continue;
+    }
+    encrypt_copied_bytes();
+    FLOWDISK_CHECK(
+        gcry_cipher_encrypt(handle_.get(), cursor, part.iov_len, part.iov_base, part.iov_len) == 0);
+    encrypted_end = cursor += part.iov_len;
+  }
+  *cursor++ = std::byte{type};
+  encrypt_copied_bytes();
+  FLOWDISK_CHECK(gcry_cipher_gettag(handle_.get(), cursor, kTagBytes) == 0);
+  return kHeaderBytes + length;
 }
 
 bool RecordCipher::decrypt_record(ByteSpan record, std::byte* output) {

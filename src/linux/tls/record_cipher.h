@@ -1,6 +1,8 @@
 // Protects the records of one direction with TLS_AES_128_GCM_SHA256. See RFC 8446, section 5.2.
 #pragma once
 
+#include <sys/uio.h>
+
 #include <memory>
 #include <span>
 
@@ -23,8 +25,8 @@ class RecordCipher {
   /// Derives the next secret. See RFC 8446, section 7.2.
   void update_key();
 
-  /// `record` has room for the header, then the inner plaintext, and then room for the tag.
-  void encrypt_record(std::span<std::byte> record);
+  /// Writes a record with `content` and its `type` to `output`, and returns its size.
+  size_t encrypt_record(std::span<const iovec> content, uint8_t type, std::span<std::byte> output);
   /// `record` has at least a header and a tag. Writes its inner plaintext to `output`, which must
   /// be discarded if the result is false.
   bool decrypt_record(ByteSpan record, std::byte* output);

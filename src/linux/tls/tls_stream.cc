@@ -1,7 +1,6 @@
 #include "linux/tls/tls_stream.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/byte_prefix.h"
 
@@ -37,23 +36,10 @@ size_t TlsStream::encrypt(std::span<const iovec> plaintext, std::span<std::byte>
   if (sender_.get_sequence() >= records_per_key_ ||
       (is_key_update_requested_ && is_key_update_requested_.exchange(false))) {
     const iovec message{const_cast<uint8_t*>(kKeyUpdate.data()), kKeyUpdate.size()};
-    size = write_record({&message, 1}, SSL3_RT_HANDSHAKE, output);
+    size = sender_.encrypt_record({&message, 1}, SSL3_RT_HANDSHAKE, output);
     sender_.update_key();
   }
-  return size + write_record(plaintext, SSL3_RT_APPLICATION_DATA, output.subspan(size));
-}
-
-size_t TlsStream::write_record(std::span<const iovec> content, uint8_t type,
-                               std::span<std::byte> output) {
-  size_t size = kHeaderBytes;
-  for (const iovec& part : content) {
-    FLOWDISK_CHECK(size + part.iov_len + sizeof(type) + kTagBytes <= output.size());
-    std::memcpy(output.data() + size, part.iov_base, part.iov_len);
-    size += part.iov_len;
-  }
-  output[size++] = std::byte{type};
-  sender_.encrypt_record(output.first(size + kTagBytes));
-  return size + kTagBytes;
+  return size + sender_.encrypt_record(plaintext, SSL3_RT_APPLICATION_DATA, output.subspan(size));
 }
 
 Result<size_t> TlsStream::decrypt(ByteSpan ciphertext, std::span<std::byte> output) {

@@ -34,7 +34,6 @@ class TlsStream {
   Result<size_t> decrypt(ByteSpan ciphertext, std::span<std::byte> output);
 
  private:
-  size_t write_record(std::span<const iovec> content, uint8_t type, std::span<std::byte> output);
   /// Removes the rest of the current record from `input`. Returns that record if it is complete.
   Result<ByteSpan> take_record(ByteSpan& input);
   /// Returns the size of the application data that it has written to `output`.

@@ -158,9 +158,10 @@ TEST_P(TlsStreamTest, RefusesEveryRecordAfterAMissingOne) {
 TEST_P(TlsStreamTest, RefusesAnUnexpectedContentType) {
   for (const int type : {0, SSL3_RT_CHANGE_CIPHER_SPEC, SSL3_RT_ALERT, SSL3_RT_HANDSHAKE}) {
     const TrafficKeys keys = own_recorder->get_keys().value();
-    Bytes record(RecordCipher::kHeaderBytes + 6 + RecordCipher::kTagBytes);
-    record[RecordCipher::kHeaderBytes + 5] = std::byte(type);
-    RecordCipher(keys.receive).encrypt_record(record);
+    std::array<std::byte, 5> zeros{};
+    const iovec content{zeros.data(), zeros.size()};
+    Bytes record(TlsStream::kMaxRecordOverhead);
+    record.resize(RecordCipher(keys.receive).encrypt_record({&content, 1}, type, record));
     EXPECT_THAT(TlsStream(keys).decrypt(record, output).error().message,
                 HasSubstr(fmt::format("unexpected record of type {}", type)));
   }

@@ -45,7 +45,7 @@ At 40,000 writes/s the log overflows after 5 to 7 s without etcd (computed).
 **STALE-24.** `ReplayLog::take_recent_servers` returns the servers of the newest write only. Let a host write to A and B, then to C and D, and become idle. A and B fail silently.
 C and D answer their pings, so the first write is at risk only once the map or `RouteMonitor` has shown both failures. An eviction takes at least the failure timeout of 1.1 s, and the monitor
 pings one server every 250 ms. A power loss of the host in between is later than the second that D4 excuses. A failure of the whole pool is not affected, because overdue pings
-start a round to all servers. The fix's entry rejected pings to every server with an unrecorded write for their cost, which is a trade-off and no proof.
+start a round to all servers. The fix's entry rejected pings to every server with an unrecorded write for their cost, which is a trade-off and no proof. [This case is fixed](STALE-24-unnoticed-failure-of-an-earlier-write.md), and the row now names another.
 
 ## Resends
 

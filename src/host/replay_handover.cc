@@ -158,12 +158,12 @@ void ReplayHandover::import_batch(const pb::ReleasedWrites& batch) {
 void ReplayHandover::handle_tick() {
   tick_timer_.start_after(kTickInterval);
   log_->restore_persistent_copy();
-  // An idle host would need seconds to notice that these servers have lost their power.
-  for (const ServerId server : log_->take_recent_servers()) {
-    context_.pool.probe_server(server);
-  }
   report_writes();
   const std::vector<ReplayRecord> records = list_at_risk_records();
+  // An idle host would need seconds to notice that these servers have lost their power.
+  for (const ServerId server : log_->take_servers_to_probe()) {
+    context_.pool.probe_server(server);
+  }
   if (encode_records(records) == at_risk_writes_ && unsent_acknowledgements_.empty()) {
     return;
   }

@@ -46,12 +46,17 @@ bool is_superseded(const pb::ClusterMap& map, const LoggedWrite& write, const Co
                             : !is_holder(group, copy.server));
 }
 
+/// Returns true if a server of `write` has restarted, or will, without a position that covers it.
+bool may_be_rolled_back(const pb::ClusterMap& map, const LoggedWrite& write,
+                        ServerPredicate will_restart) {
+  return std::ranges::any_of(write.copies, [&](const Copy& copy) {
+    return !copy.is_settled && (has_restarted(map, copy) || will_restart(copy.server));
+  });
+}
+
 bool is_suspect(const pb::ClusterMap& map, const LoggedWrite& write,
                 ServerPredicate will_restart = select_no_server) {
-  const auto may_be_rolled_back = [&](const Copy& copy) {
-    return !copy.is_settled && (has_restarted(map, copy) || will_restart(copy.server));
-  };
-  return write.copies.empty() || (std::ranges::any_of(write.copies, may_be_rolled_back) &&
+  return write.copies.empty() || (may_be_rolled_back(map, write, will_restart) &&
                                   !has_continuous_copy(map, write, will_restart));
 }
 
@@ -75,6 +80,8 @@ Copy ReplayLog::record_reply(const pb::ClusterMap& map, const pb::Member& member
   const ServerId server = member.server();
   const uint64_t incarnation = map.servers(static_cast<int>(server)).incarnation();
   recorded_positions_.resize(map.servers_size());
+  activities_.resize(map.servers_size());
+  activities_[server].has_replied = true;
   RecordedPosition& recorded = recorded_positions_[server];
   if (recorded.incarnation != incarnation || recorded.sequence < position.recorded_sequence) {
     recorded = {incarnation, position.recorded_sequence};
@@ -91,15 +98,21 @@ void ReplayLog::add_write(LoggedWrite write) {
   }
   // The new slot is valid before the old one is freed.
   write.slot = records_.store_record(write.record);
+  for (const Copy& copy : write.copies) {
+    activities_[copy.server].has_new_write = true;
+  }
   writes_.push_back(std::move(write));
-  recent_call_count_ = 0;
 }
 
-std::vector<ServerId> ReplayLog::take_recent_servers() {
+std::vector<ServerId> ReplayLog::take_servers_to_probe() {
   std::vector<ServerId> servers;
-  if (recent_call_count_ < 2 && !writes_.empty()) {
-    ++recent_call_count_;
-    std::ranges::transform(writes_.back().copies, std::back_inserter(servers), &Copy::server);
+  for (ServerId server = 0; server < activities_.size(); ++server) {
+    ServerActivity& activity = activities_[server];
+    if ((activity.is_probe_due && !(activity.has_replied && activity.has_new_write)) ||
+        (activity.has_last_copy && !activity.has_replied)) {
+      servers.push_back(server);
+    }
+    activity = {.is_probe_due = activity.has_new_write, .has_last_copy = activity.has_last_copy};
   }
   return servers;
 }
@@ -201,6 +214,17 @@ std::vector<ReplayRecord> ReplayLog::list_records(
   return records;
 }
 
+bool ReplayLog::mark_last_copies(const pb::ClusterMap& map, const LoggedWrite& write,
+                                 ServerPredicate has_failed) {
+  if (!may_be_rolled_back(map, write, has_failed)) {
+    return false;
+  }
+  for (const Copy& copy : write.copies) {
+    activities_[copy.server].has_last_copy |= !has_restarted(map, copy) && !has_failed(copy.server);
+  }
+  return true;
+}
+
 std::vector<ReplayRecord> ReplayLog::list_at_risk_records(const pb::ClusterMap* map,
                                                           ServerPredicate has_failed) {
   for (int server = 0; map != nullptr && server < map->servers_size(); ++server) {
@@ -212,9 +236,17 @@ std::vector<ReplayRecord> ReplayLog::list_at_risk_records(const pb::ClusterMap* 
   prune_writes();
   const std::span<const ReplayRecord> slots = records_.get_slots();
   std::vector<bool> is_safe(slots.size());
+  for (ServerActivity& activity : activities_) {
+    activity.has_last_copy = false;
+  }
+  bool has_last_copy = false;
   for (const LoggedWrite& write : writes_) {
-    is_safe[write.slot.get_deleter().index] =
-        map != nullptr && (is_void(*map, write) || !is_suspect(*map, write, has_failed));
+    if (map != nullptr && is_void(*map, write)) {
+      is_safe[write.slot.get_deleter().index] = true;
+    } else if (map != nullptr && !is_suspect(*map, write, has_failed)) {
+      is_safe[write.slot.get_deleter().index] = true;
+      has_last_copy |= mark_last_copies(*map, write, has_failed);
+    }
   }
   std::vector<ReplayRecord> records;
   for (size_t index = 0; index < slots.size(); ++index) {
@@ -222,7 +254,7 @@ std::vector<ReplayRecord> ReplayLog::list_at_risk_records(const pb::ClusterMap* 
       records.push_back(slots[index]);
     }
   }
-  may_have_risk_ = !records.empty();
+  may_have_risk_ = !records.empty() || has_last_copy;
   return records;
 }
 

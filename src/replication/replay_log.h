@@ -70,8 +70,11 @@ class ReplayLog {
   /// restart. `map` may be null.
   std::vector<ReplayRecord> list_at_risk_records(const pb::ClusterMap* map,
                                                  absl::FunctionRef<bool(ServerId)> has_failed);
-  /// Returns the servers of the newest write, in the first two calls after it was added.
-  std::vector<ServerId> take_recent_servers();
+  /// Returns the servers of the writes that were added between the two previous calls. A server
+  /// that has acknowledged a further write since is left to the next call. Also returns the
+  /// servers without a reply since the last call on which the safety of a write depends, because
+  /// `list_at_risk_records` has found its other server failed.
+  std::vector<ServerId> take_servers_to_probe();
   /// See `ReplayRecordTable::restore_copy`.
   void restore_persistent_copy() { records_.restore_copy(); }
   size_t get_write_count() const { return writes_.size(); }
@@ -84,18 +87,32 @@ class ReplayLog {
     uint64_t sequence = 0;
   };
 
+  struct ServerActivity {
+    /// These two cover the time since the last `take_servers_to_probe`.
+    bool has_replied = false;
+    bool has_new_write = false;
+    /// `has_new_write` at that call.
+    bool is_probe_due = false;
+    /// A write would be at risk if this server failed too.
+    bool has_last_copy = false;
+  };
+
   void prune_writes();
+  /// Sets `has_last_copy` for the servers of `write`, which is not at risk. Returns true if it has
+  /// set any.
+  bool mark_last_copies(const pb::ClusterMap& map, const LoggedWrite& write,
+                        absl::FunctionRef<bool(ServerId)> has_failed);
 
   ReplayRecordTable records_;
   /// Oldest first.
   std::vector<LoggedWrite> writes_;
-  /// Indexed by server.
+  /// Both are indexed by server.
   std::vector<RecordedPosition> recorded_positions_;
+  std::vector<ServerActivity> activities_;
   /// Includes each disk that has a suspect write.
   absl::flat_hash_set<DiskId> suspect_disks_;
-  /// False only if no write is at risk as long as every up server is reachable.
+  /// False only if no write is at risk or has a last copy, as long as every up server is reachable.
   bool may_have_risk_ = true;
-  int recent_call_count_ = 0;
   /// The size of `writes_` at which it is pruned next.
   size_t prune_count_ = kMinPruneCount;
 };

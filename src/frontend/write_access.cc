@@ -17,6 +17,12 @@ bool is_same_client(const RankedConnection& left, const RankedConnection& right)
   return left.protocol == right.protocol && left.process == right.process;
 }
 
+/// A vhost-user client presents its rank, whatever its process.
+bool is_unidentified(const RankedConnection& connection) {
+  return connection.protocol == Protocol::kNbd && !connection.process.empty() &&
+         !is_unique_process(connection.process);
+}
+
 /// Orders by how much `connection` restricts a reconnection.
 auto get_restriction(const RankedConnection* connection) {
   return std::tuple(connection->write_history != WriteHistory::kNone, ~connection->rank.age,
@@ -31,6 +37,7 @@ WriteAccessTable::WriteAccessTable(EventLoop& loop, WriteAccessStore& store)
   last_serial_number_ = state.revision;
   start_age_ = take_serial_number();
   writer_ = std::move(state.writer);
+  writer_revision_ = state.writer_revision;
   writer_description_ = std::move(state.writer_description);
   foreign_generation_ = state.foreign_generation;
   are_repetitions_refused_ = state.are_repetitions_refused;
@@ -61,6 +68,10 @@ WriteAccessTable::Admission WriteAccessTable::add_connection(const ConnectionOri
       // A reconnection has taken its entry, and has left its own.
       remove_interrupted_reader(connection);
     }
+  } else if (const auto age = find_unidentified_age(connection)) {
+    may_resend = true;
+    connection.rank = {*age, serial_number};
+    is_continuation |= remove_interrupted_reader(connection);
   } else if (const auto candidates = list_candidates(connection); !candidates.empty()) {
     const RankedConnection& oldest = *std::ranges::max(candidates, {}, &get_restriction);
     may_resend = oldest.write_history != WriteHistory::kNone;
@@ -99,6 +110,30 @@ std::vector<RankedConnection*> WriteAccessTable::list_candidates(
     }
   }
   return candidates;
+}
+
+std::optional<uint64_t> WriteAccessTable::find_unidentified_age(
+    const RankedConnection& connection) const {
+  bool has_interrupted_writer = false;
+  bool may_continue_writer = false;
+  for (const auto& [rank, entry] : interrupted_connections_) {
+    if (is_unidentified(entry) && is_same_client(entry, connection) &&
+        entry.write_history != WriteHistory::kNone) {
+      if (rank.age != writer_.rank.age ||
+          (rank != writer_.rank && entry.write_history == WriteHistory::kOwn)) {
+        return 0;
+      }
+      has_interrupted_writer = true;
+      may_continue_writer |= rank == writer_.rank;
+    }
+  }
+  return has_interrupted_writer ? std::optional(may_continue_writer ? writer_.rank.age : 0)
+                                : std::nullopt;
+}
+
+bool WriteAccessTable::is_peer_excluded(ConnectionRank rank) const {
+  const auto entry = open_connections_.find(rank);
+  return entry != open_connections_.end() && find_unidentified_age(entry->second) == 0;
 }
 
 bool WriteAccessTable::remove_interrupted_reader(const RankedConnection& connection) {
@@ -146,7 +181,8 @@ void WriteAccessTable::remove_connection(ConnectionRank rank, Continuation conti
   auto node = open_connections_.extract(rank);
   FLOWDISK_CHECK(!node.empty());
   RankedConnection& connection = node.mapped();
-  if (continuation == Continuation::kReconnection && !connection.process.empty()) {
+  if ((continuation == Continuation::kReconnection && !connection.process.empty()) ||
+      (continuation == Continuation::kRepetition && is_unidentified(connection))) {
     interrupted_connections_.emplace(rank, connection);
   } else if (continuation == Continuation::kRepetition && is_unique_process(connection.process)) {
     // A process that closes a connection by itself may replace its other connections.
@@ -159,11 +195,9 @@ void WriteAccessTable::remove_connection(ConnectionRank rank, Continuation conti
 }
 
 void WriteAccessTable::pass_on_history(const RankedConnection& closed) {
-  // A client that matches a pattern may have been a new one, so the writer is still expected.
-  const bool is_unique = is_unique_process(closed.process);
-  if (RankedConnection* sibling = is_unique ? find_sibling(closed, WriteHistory::kNone) : nullptr) {
+  if (RankedConnection* sibling = find_sibling(closed, WriteHistory::kNone)) {
     sibling->write_history = WriteHistory::kInherited;
-  } else if (!is_unique || remove_interrupted_reader(closed)) {
+  } else if (remove_interrupted_reader(closed)) {
     interrupted_connections_.emplace(closed.rank, closed);
   }
 }
@@ -186,7 +220,8 @@ bool WriteAccessTable::record_write(RankedConnection& connection) {
   if (connection.protocol != Protocol::kNbd || connection.write_history == WriteHistory::kOwn) {
     return false;
   }
-  if (std::exchange(connection.write_history, WriteHistory::kOwn) == WriteHistory::kNone) {
+  if (std::exchange(connection.write_history, WriteHistory::kOwn) == WriteHistory::kNone &&
+      !is_unidentified(connection)) {
     // This one continues the writer whose entry another reconnection has taken.
     if (RankedConnection* sibling = find_sibling(connection, WriteHistory::kInherited)) {
       sibling->write_history = WriteHistory::kNone;
@@ -195,12 +230,24 @@ bool WriteAccessTable::record_write(RankedConnection& connection) {
   return true;
 }
 
+bool WriteAccessTable::has_lost_access(ConnectionRank rank) const {
+  // Of the unidentified connections that have inherited one age, only the first to write may do so.
+  return rank < writer_.rank ||
+         (is_unidentified(writer_) && rank != writer_.rank && rank.age == writer_.rank.age &&
+          rank.serial_number <= writer_revision_);
+}
+
 bool WriteAccessTable::acquire_write_access(ConnectionRank rank) {
   RankedConnection& connection = open_connections_.at(rank);
   const bool is_first_write = record_write(connection);
-  const bool is_new_writer = rank > writer_.rank;
+  const bool is_new_writer = rank != writer_.rank && !has_lost_access(rank);
   if (is_new_writer) {
+    if (const auto previous = interrupted_connections_.find(writer_.rank);
+        previous != interrupted_connections_.end() && is_unidentified(previous->second)) {
+      previous->second.write_history = WriteHistory::kInherited;
+    }
     writer_ = connection;
+    writer_revision_ = last_serial_number_;
     writer_description_ = store_.describe_process(writer_.process);
   }
   if (is_first_write || is_new_writer) {
@@ -234,6 +281,7 @@ void WriteAccessTable::save_state() {
   }
   WriteAccessState state{.revision = take_serial_number(),
                          .writer = writer_,
+                         .writer_revision = writer_revision_,
                          .writer_description = writer_description_,
                          .foreign_generation = foreign_generation_,
                          .are_repetitions_refused = are_repetitions_refused_};

@@ -5,7 +5,9 @@
 // rank only rises, and is stored before that writer's first write. No restart of the agent can
 // therefore return the write access to a connection that has lost it
 // (journal/VM-54-write-access.md). If a connection may continue several others, it inherits the
-// lowest age (journal/VM-54-ambiguous-reconnections.md).
+// lowest age (journal/VM-54-ambiguous-reconnections.md). No reconnection proves that an NBD writer
+// whose process is unidentified has returned, so its entry stays
+// (journal/VM-59-unidentified-clients.md).
 #pragma once
 
 #include <map>
@@ -32,8 +34,8 @@ enum class Protocol : uint8_t { kNbd, kVhostUser };
 
 struct ConnectionOrigin {
   Protocol protocol = Protocol::kNbd;
-  /// The peer. If it is empty, a reconnection counts as a new connection. The processes that match
-  /// one pattern count as one.
+  /// The peer. If it is empty, a reconnection counts as a new connection. A pattern stands for any
+  /// number of processes.
   std::string process;
   /// Set for a connection that an earlier agent process has accepted.
   std::optional<ConnectionRank> transferred_rank;
@@ -44,7 +46,8 @@ struct ConnectionOrigin {
 /// Whether an NBD client can have writes to resend. The values are stored.
 enum class WriteHistory : uint8_t {
   kNone = 0,
-  /// The connection has sent no write, but may continue one that has.
+  /// The connection has sent no write, but may continue one that has. Of an unidentified client's
+  /// interrupted connection: it has written, and the next writer may have been its reconnection.
   kInherited = 1,
   /// It has sent a write, which may have been refused.
   kOwn = 2,
@@ -72,6 +75,8 @@ struct WriteAccessState {
   uint64_t revision = 0;
   /// Its rank is unknown if no connection has written.
   RankedConnection writer;
+  /// The last serial number before `writer` took the access.
+  uint64_t writer_revision = 0;
   /// The connections that are open, or whose process may reconnect.
   std::vector<RankedConnection> connections;
   /// Of the writer's process, which may have exited since.
@@ -114,6 +119,9 @@ class WriteAccessTable {
   /// Returns false if the connection has lost its write access. Otherwise it is the writer now.
   bool acquire_write_access(ConnectionRank rank);
   const RankedConnection& get_writer() const { return writer_; }
+  bool has_lost_access(ConnectionRank rank) const;
+  /// Returns true if no further connection of the peer of `rank`, an open one, can write either.
+  bool is_peer_excluded(ConnectionRank rank) const;
   const std::string& get_writer_description() const { return writer_description_; }
 
   /// The export of `generation`, on another host, may have written. If that is new, a write that
@@ -127,6 +135,10 @@ class WriteAccessTable {
   uint64_t take_serial_number();
   /// Returns the connections that `connection`, a new one, may continue.
   std::vector<RankedConnection*> list_candidates(const RankedConnection& connection);
+  /// Returns the age of `connection`, a new one of an unidentified NBD client, if it may continue a
+  /// connection that has written. The age is 0 unless it may continue the current writer, and no
+  /// other interrupted writer than those which that one may continue.
+  std::optional<uint64_t> find_unidentified_age(const RankedConnection& connection) const;
   /// Returns the age with which `connection` outranks the later connections of its process, as far
   /// as it passes none of another process.
   uint64_t find_process_age(const RankedConnection& connection) const;
@@ -147,6 +159,7 @@ class WriteAccessTable {
   /// Above the ranks of earlier agent processes, and below those that this one assigns.
   uint64_t start_age_ = 0;
   RankedConnection writer_;
+  uint64_t writer_revision_ = 0;
   std::string writer_description_;
   uint64_t foreign_generation_ = 0;
   bool are_repetitions_refused_ = false;

@@ -42,6 +42,7 @@ WriteAccessRecord::WriteAccessRecord(HostContext& context, pb::StoredDisk& store
 frontend::WriteAccessState WriteAccessRecord::load_state() {
   const pb::StoredWriteAccess& stored = stored_.write_access();
   frontend::WriteAccessState state{stored.revision(), decode_connection(stored.writer())};
+  state.writer_revision = stored.writer_revision();
   state.writer_description = stored.writer_description();
   state.foreign_generation = stored.foreign_generation();
   state.are_repetitions_refused = stored.are_repetitions_refused();
@@ -54,6 +55,7 @@ void WriteAccessRecord::save_state(const frontend::WriteAccessState& state) {
   pb::StoredWriteAccess& stored = *stored_.mutable_write_access();
   stored.set_revision(state.revision);
   *stored.mutable_writer() = encode_connection(state.writer);
+  stored.set_writer_revision(state.writer_revision);
   stored.set_writer_description(state.writer_description);
   stored.set_foreign_generation(state.foreign_generation);
   stored.set_are_repetitions_refused(state.are_repetitions_refused);

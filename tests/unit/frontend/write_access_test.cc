@@ -7,6 +7,7 @@
 #include <set>
 
 #include "frontend/request.h"
+#include "runtime/process_name.h"
 #include "sim/runtime/process.h"
 #include "sim/runtime/write_access_store.h"
 #include "simulation/open_bug.h"
@@ -337,7 +338,8 @@ TEST(WriteAccess, NbdReconnectionFromAnotherPidNamespaceDoesNotRegainIt) {
     ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
     agent.restart();
     EXPECT_FALSE(agent.write_sector(agent.connect_nbd(process)));
-    EXPECT_TRUE(agent.write_sector(agent.connect_nbd(process)));
+    // Under a pattern, the refused connections may have been those of other processes.
+    EXPECT_EQ(agent.write_sector(agent.connect_nbd(process)), is_unique_process(process));
   }
 }
 
@@ -349,18 +351,50 @@ TEST(WriteAccess, NoFormerWriterOfAProcessCanWriteAfterAmbiguousReconnections) {
     agent.restart();
     EXPECT_FALSE(agent.write_sector(agent.connect_nbd(process)));
     EXPECT_FALSE(agent.write_sector(agent.connect_nbd(process)));
-    EXPECT_TRUE(agent.write_sector(agent.connect_nbd(process)));
+    // Under a pattern, the refused connections may have been those of other processes.
+    EXPECT_EQ(agent.write_sector(agent.connect_nbd(process)), is_unique_process(process));
   }
 }
 
 TEST(WriteAccess, UnidentifiedWriterThatReconnectsAfterANewClientOfItsUserHasLostIt) {
+  for (const bool has_disconnected : {false, true}) {
+    Agent agent;
+    ASSERT_TRUE(agent.write_sector(agent.connect_nbd(kPattern)));
+    agent.restart();
+    TestClient& new_client = agent.connect_nbd(kPattern);
+    TestClient& early_reconnection = agent.connect_nbd(kPattern);
+    ASSERT_TRUE(agent.write_sector(new_client));
+    if (has_disconnected) {
+      new_client.record_close(CloseCause::kDisconnect);
+    }
+    EXPECT_FALSE(agent.write_sector(early_reconnection));
+    EXPECT_FALSE(agent.write_sector(agent.connect_nbd(kPattern)));
+    EXPECT_FALSE(agent.write_sector(agent.connect_nbd(kPattern)));
+    EXPECT_TRUE(has_disconnected || agent.write_sector(new_client));
+    EXPECT_TRUE(agent.write_sector(agent.connect("tool")));
+  }
+}
+
+TEST(WriteAccess, SingleUnidentifiedWriterKeepsItBesideReadersOverManyRestarts) {
   Agent agent;
-  ASSERT_TRUE(agent.write_sector(agent.connect_nbd(kPattern)));
-  agent.restart();
-  TestClient& new_client = agent.connect_nbd(kPattern);
-  ASSERT_TRUE(agent.write_sector(new_client));
-  TestClient& reconnection = agent.connect_nbd(kPattern);
-  sim::expect_unless_open_bug("VM-59", agent.write_sector(reconnection), testing::IsFalse());
+  for (int index = 0; index < 300; ++index) {
+    agent.connect_nbd(kPattern);
+    TestClient& writer = agent.connect_nbd(kPattern);
+    agent.connect_nbd(kPattern);
+    ASSERT_TRUE(agent.write_sector(writer)) << index;
+    agent.restart();
+  }
+}
+
+/// The agent has the same input as in the second round of the test above.
+TEST(WriteAccess, UnidentifiedWriterThatReconnectsInPlaceOfItsInterruptedSuccessorHasLostIt) {
+  Agent agent;
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_TRUE(agent.write_sector(agent.connect_nbd(kPattern)));
+    agent.restart();
+  }
+  sim::expect_unless_open_bug("VM-59", agent.write_sector(agent.connect_nbd(kPattern)),
+                              testing::IsFalse());
 }
 
 TEST(WriteAccess, WriterThatReconnectsAloneKeepsItAlthoughItsProcessHadAFormerWriter) {
@@ -372,13 +406,15 @@ TEST(WriteAccess, WriterThatReconnectsAloneKeepsItAlthoughItsProcessHadAFormerWr
                               testing::IsTrue());
 }
 
-TEST(WriteAccess, KilledClientOfAPatternDoesNotLockOutTheNextOne) {
-  Agent agent;
-  TestClient& killed = agent.connect_nbd(kPattern);
-  ASSERT_TRUE(agent.submit_write(killed));
-  killed.record_close(CloseCause::kHangup);
-  ASSERT_TRUE(agent.write_sector(agent.connect("tool")));
-  EXPECT_TRUE(agent.write_sector(agent.connect_nbd(kPattern)));
+TEST(WriteAccess, UnidentifiedPeerThatHangsUpWithAWriteCannotRepeatItOverANewerWrite) {
+  for (const bool has_newer_writer : {false, true}) {
+    Agent agent;
+    TestClient& dropped = agent.connect_nbd(kPattern);
+    ASSERT_TRUE(agent.submit_write(dropped));
+    dropped.record_close(CloseCause::kHangup);
+    ASSERT_TRUE(!has_newer_writer || agent.write_sector(agent.connect("tool")));
+    EXPECT_EQ(agent.write_sector(agent.connect_nbd(kPattern)), !has_newer_writer);
+  }
 }
 
 TEST(WriteAccess, ConnectionAfterADroppedOneOutranksOnlyThoseOfItsProcess) {
@@ -396,7 +432,8 @@ TEST(WriteAccess, ConnectionAfterADroppedOneOutranksOnlyThoseOfItsProcess) {
 }
 
 /// Random histories of NBD writers and readers that have one process name. They keep to the fault
-/// model: no new client of that name takes the place of a pending reconnection.
+/// model: no new connection of a process takes the place of a pending reconnection. Under a pattern
+/// one may, but is not interrupted before that reconnection has sent a write (VM-59).
 class SharedNameRunner {
  public:
   SharedNameRunner(std::string process, uint64_t seed)
@@ -442,6 +479,8 @@ class SharedNameRunner {
     bool is_writer = false;
     /// It has reconnected, and has sent no write since.
     bool is_pending = false;
+    /// A new client took the access while its reconnection was pending. It has sent no write since.
+    bool is_replaced = false;
     TestClient* client = nullptr;
     ConnectionRank held_rank;
   };
@@ -450,12 +489,15 @@ class SharedNameRunner {
     const bool has_pending_reconnection = std::ranges::any_of(peers_, [](const Peer& other) {
       return other.exists && (other.client == nullptr || other.is_pending);
     });
-    if (has_pending_reconnection && (is_writer || process_ != kPattern)) {
+    if (has_pending_reconnection && process_ != kPattern) {
       return;
     }
+    is_ambiguous_ |= is_writer && has_restarted_ && process_ == kPattern;
     peer = {.exists = true, .is_writer = is_writer, .client = &agent_.connect_nbd(process_)};
     if (is_writer && agent_.write_sector(*peer.client)) {
-      writer_ = &peer;
+      if (Peer* previous = std::exchange(writer_, &peer)) {
+        previous->is_replaced = previous->client == nullptr || previous->is_pending;
+      }
     } else if (is_writer) {
       EXPECT_TRUE(is_ambiguous_) << "a new connection was refused";
     }
@@ -463,7 +505,7 @@ class SharedNameRunner {
 
   void write_sector(Peer& peer) {
     const bool is_success = agent_.write_sector(*peer.client);
-    peer.is_pending = false;
+    peer.is_pending = peer.is_replaced = false;
     ++(is_success ? success_count : refusal_count);
     EXPECT_FALSE(is_success && writer_ != &peer) << "a former writer has written";
     is_ambiguous_ |= has_restarted_ && writer_ != &peer;
@@ -477,6 +519,9 @@ class SharedNameRunner {
   }
 
   void restart_agent() {
+    if (writer_ != nullptr && std::ranges::any_of(peers_, &Peer::is_replaced)) {
+      return;
+    }
     has_restarted_ = true;
     is_ambiguous_ |= has_former_writer();
     for (Peer& peer : peers_) {
@@ -491,7 +536,7 @@ class SharedNameRunner {
   std::mt19937_64 random_;
   Agent agent_;
   std::array<Peer, 4> peers_;
-  const Peer* writer_ = nullptr;
+  Peer* writer_ = nullptr;
   bool has_restarted_ = false;
   /// Another process has written beside a client or after a restart, or a former writer has had to
   /// reconnect. The agent may then refuse the clients of that name.

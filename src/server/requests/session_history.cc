@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/session_codec.h"
 #include "server/requests/revocation_table.h"
 
 namespace flowdisk {
@@ -10,21 +9,6 @@ namespace {
 
 /// The fences of 120,000 disks then still fit into one frame.
 constexpr size_t kMaxWatermarkCount = 3;
-/// Further fences omit the layer table. Etcd supplies it too, so the copy matters only to a
-/// metadata restore.
-constexpr size_t kMaxLayerTableBytes = kMiB;
-
-/// The state of the nearest ancestor has the others.
-void encode_layers(const pb::LayerState& state, bool has_room, pb::LayerState& message) {
-  message.set_top_layer(state.top_layer());
-  message.set_sealed_layer(state.sealed_layer());
-  if (!state.ancestors().empty()) {
-    *message.add_ancestors() = state.ancestors(0);
-  }
-  if (has_room && state.has_table()) {
-    *message.mutable_table() = state.table();
-  }
-}
 
 }  // namespace
 
@@ -43,9 +27,7 @@ void SessionHistory::raise_fence(DiskId disk, Session session, Session predecess
 }
 
 Session SessionHistory::get_predecessor(DiskId disk) const {
-  const Session fence = store_.get_fence(disk);
-  const auto entry = disks_.find(disk);
-  return entry != disks_.end() && entry->second.fence == fence ? entry->second.predecessor : fence;
+  return get_recent_sessions(disk, store_.get_fence(disk)).predecessor;
 }
 
 void SessionHistory::advance_watermark(DiskId disk, Version watermark) {
@@ -90,39 +72,34 @@ void SessionHistory::drop_disk(DiskId disk) {
   layers_.drop_disk(disk);
 }
 
-void SessionHistory::encode_fences(pb::SyncReply& reply) const {
-  size_t table_bytes = 0;
+FenceSnapshot SessionHistory::list_fences() const {
+  FenceSnapshot fences;
   store_.visit_fences([&](DiskId disk, Session session) {
-    if (is_saved_revocation(session)) {
-      return;
-    }
-    pb::Fence& fence = *reply.add_fences();
-    fence.set_disk(disk);
-    encode_session(session, fence.mutable_session());
-    if (const pb::LayerState& state = layers_.get_state(disk); state.ByteSizeLong() > 0) {
-      table_bytes += state.table().ByteSizeLong();
-      encode_layers(state, table_bytes <= kMaxLayerTableBytes, *fence.mutable_layers());
-    }
-    const auto entry = disks_.find(disk);
-    if (entry == disks_.end()) {
-      return;
-    }
-    encode_session(get_predecessor(disk), fence.mutable_predecessor());
-    for (const Version watermark : entry->second.watermarks) {
-      pb::Watermark& message = *fence.add_watermarks();
-      encode_session(watermark.session, message.mutable_session());
-      message.set_sequence(watermark.sequence);
+    if (!is_saved_revocation(session)) {
+      fences.emplace_back(disk, session);
     }
   });
+  return fences;
 }
 
-void SessionHistory::adopt_fence(const pb::Fence& fence) {
-  raise_fence(fence.disk(), decode_session(fence.session()),
-              decode_session(fence.has_predecessor() ? fence.predecessor() : fence.session()));
-  layers_.merge_state(fence.disk(), fence.layers());
-  for (const pb::Watermark& watermark : fence.watermarks()) {
-    if (watermark.sequence() <= kMaxSequence) {
-      advance_watermark(fence.disk(), {decode_session(watermark.session()), watermark.sequence()});
+RecentSessions SessionHistory::get_recent_sessions(DiskId disk, Session fence) const {
+  const auto entry = disks_.find(disk);
+  if (entry == disks_.end()) {
+    return {.predecessor = fence};
+  }
+  return {entry->second.fence == fence ? entry->second.predecessor : fence,
+          entry->second.watermarks};
+}
+
+void SessionHistory::adopt_fence(DiskId disk, Session session, const RecentSessions& recent) {
+  if (const auto entry = disks_.find(disk); entry == disks_.end() ||
+                                            entry->second.fence != session ||
+                                            entry->second.predecessor < recent.predecessor) {
+    raise_fence(disk, session, recent.predecessor);
+  }
+  for (const Version watermark : recent.watermarks) {
+    if (watermark.sequence <= kMaxSequence) {
+      advance_watermark(disk, watermark);
     }
   }
 }

@@ -6,21 +6,31 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <memory>
+#include <vector>
 
-#include "protocol/peer.pb.h"
 #include "server/layers/layer_registry.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
 
-/// A source's fences at a time after this server joined the group. A lower session is superseded.
-using FenceSnapshot = absl::flat_hash_map<DiskId, Session>;
+/// A source's fences at a time after this server joined the group, ascending by disk. A lower
+/// session is superseded.
+using FenceSnapshot = std::vector<std::pair<DiskId, Session>>;
 
 inline bool is_superseded(const FenceSnapshot& fences, const Extent& extent) {
-  const auto fence = fences.find(extent.disk);
-  return fence != fences.end() && extent.version.session < fence->second;
+  const auto fence = std::ranges::lower_bound(fences, std::pair(extent.disk, Session{}));
+  return fence != fences.end() && fence->first == extent.disk &&
+         extent.version.session < fence->second;
 }
+
+struct RecentSessions {
+  /// See `SessionHistory::get_predecessor`.
+  Session predecessor;
+  /// Of the latest sessions, in ascending order.
+  absl::InlinedVector<Version, 1> watermarks;
+};
 
 class SessionHistory {
  public:
@@ -40,9 +50,11 @@ class SessionHistory {
   LayerRegistry& get_layers() { return layers_; }
   const LayerRegistry& get_layers() const { return layers_; }
 
-  void encode_fences(pb::SyncReply& reply) const;
-  /// Takes over what another server's `encode_fences` wrote.
-  void adopt_fence(const pb::Fence& fence);
+  /// These three serve server/sync/fence_transfer.h. `fence` is the stored one.
+  FenceSnapshot list_fences() const;
+  RecentSessions get_recent_sessions(DiskId disk, Session fence) const;
+  /// Takes over what another server knows of `disk`.
+  void adopt_fence(DiskId disk, Session session, const RecentSessions& recent);
 
   /// Keeps the first `fences` that a complete member has sent in the membership of `join_epoch`.
   void record_join(GroupId group, Epoch join_epoch, std::shared_ptr<const FenceSnapshot> fences);

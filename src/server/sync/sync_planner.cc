@@ -8,7 +8,7 @@
 #include "base/safety_rule.h"
 #include "placement/map_transitions.h"
 #include "placement/merge.h"
-#include "protocol/session_codec.h"
+#include "placement/pool_version.h"
 
 namespace flowdisk {
 namespace {
@@ -156,24 +156,37 @@ void SyncPlanner::request_fences() {
       }
     }
   }
+  if (requests.empty()) {
+    return;
+  }
+  const auto summary =
+      std::make_shared<const FenceSummary>(summarize_fences(context_.access.get_history()));
   for (auto& [source, request] : requests) {
+    if (is_upgrade_finalized(context_.maps.get_map())) {
+      request.mutable_fences()->mutable_bucket_digests()->Assign(summary->bucket_digests.begin(),
+                                                                 summary->bucket_digests.end());
+    }
     sources_with_fence_request_.insert(source);
     monitor_.get_links().send_sync_request(
-        source, std::move(request), [this, source](const pb::SyncReply& reply, const Buffer&) {
-          handle_fences(source, reply);
+        source, std::move(request),
+        [this, source, summary](const pb::SyncReply& reply, const Buffer&) {
+          handle_fences(source, *summary, reply);
         });
   }
 }
 
-void SyncPlanner::handle_fences(ServerId source, const pb::SyncReply& reply) {
+void SyncPlanner::handle_fences(ServerId source, const FenceSummary& summary,
+                                const pb::SyncReply& reply) {
   sources_with_fence_request_.erase(source);
-  auto fences = std::make_shared<FenceSnapshot>(reply.fences_size());
-  for (const pb::Fence& fence : reply.fences()) {
-    fences->emplace(fence.disk(), decode_session(fence.session()));
-    // The log is ordered, so the fence is durable before any later write is acknowledged.
-    if (!context_.access.is_deleted(fence.disk()) && is_enforced(SafetyRule::kCopyFences)) {
-      context_.access.get_history().adopt_fence(fence);
-    }
+  work_timer_.start_no_later_than(context_.loop.now() + kUrgentRetryDelay);
+  // The log is ordered, so each fence is durable before any later write is acknowledged.
+  const std::shared_ptr<const FenceSnapshot> fences =
+      adopt_fences(context_.access.get_history(), summary, reply, [this](DiskId disk) {
+        return !context_.access.is_deleted(disk) && is_enforced(SafetyRule::kCopyFences);
+      });
+  if (!fences) {
+    spdlog::error("server {} sent malformed fences", source);
+    return;
   }
   for (int index = 0; index < std::min(reply.groups_size(), reply.group_bytes_size()); ++index) {
     const auto found = entries_.find(reply.groups(index).group());
@@ -181,7 +194,6 @@ void SyncPlanner::handle_fences(ServerId source, const pb::SyncReply& reply) {
       add_source(found->first, found->second, source, {fences, reply.group_bytes(index)});
     }
   }
-  work_timer_.start_no_later_than(context_.loop.now() + kUrgentRetryDelay);
 }
 
 void SyncPlanner::add_source(GroupId group, Entry& entry, ServerId source, SourceState state) {

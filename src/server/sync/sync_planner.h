@@ -14,6 +14,7 @@
 #include "server/sync/cursor_keeper.h"
 #include "server/sync/dispute_check.h"
 #include "server/sync/dispute_finder.h"
+#include "server/sync/fence_transfer.h"
 #include "server/sync/range_replacer.h"
 #include "server/sync/sync_plan.h"
 
@@ -74,7 +75,7 @@ class SyncPlanner {
   void update_entry(GroupId group, const pb::Member& member);
   void schedule_work();
   void request_fences();
-  void handle_fences(ServerId source, const pb::SyncReply& reply);
+  void handle_fences(ServerId source, const FenceSummary& summary, const pb::SyncReply& reply);
   void add_source(GroupId group, Entry& entry, ServerId source, SourceState state);
   /// Replaces the in-doubt writes of superseded sessions first, so that a failure during a long
   /// catch-up finds no dispute.

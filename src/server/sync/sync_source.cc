@@ -8,6 +8,7 @@
 #include "server/requests/extent_merge.h"
 #include "server/requests/merged_scan.h"
 #include "server/sync/change_journal.h"
+#include "server/sync/fence_transfer.h"
 
 namespace flowdisk {
 namespace {
@@ -60,7 +61,7 @@ pb::SyncReply list_fences(const ServerContext& context, const pb::FenceRequest& 
     }
   }
   if (!reply.groups().empty()) {
-    context.access.get_history().encode_fences(reply);
+    encode_fences(context.access.get_history(), request, reply);
   }
   return reply;
 }

@@ -1,1 +1,1 @@
-flowdisk_add_test(failure_detection flowdisk_server)
+flowdisk_add_test(failure_detection flowdisk_server flowdisk_sim_runtime)

@@ -114,3 +114,13 @@ The first reading of this table was that the new build is worse. The pair cannot
 From 10 to 60 s, at equal stolen time, the new build carried 855,000 units/s and the old one 893,000. [Leaves at full size](leaves-at-full-size.md) examines the record.
 
 **What stands in the way** is still the wait for a few servers, and now the cost of moving them in and out. The speed work did not show here: a server uses the same 0.85 cores. Probably its savings need a saturated loop, and this one sleeps between requests.
+
+## The third question
+
+The tables say which servers are slow, but not what their threads wait for. One machine has no tunnel and no stolen time, so it cannot show that. Three things need an answer before the next run at full size:
+
+1. What does a server's logic thread spend 69 us per unit on, and does that or the tunnel limit the slow ones?
+2. Does a measurement before the run predict the slow machines well enough to leave them out?
+3. Do the other faults of the main job (the leader, the paths, a coordinator, a power loss) hold on separate machines?
+
+A quarter of the pool answers them: 24 servers at the target's rate for each, with all 400 hosts and 12,000 disks on 25 machines.

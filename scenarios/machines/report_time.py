@@ -37,16 +37,18 @@ class Machine:
 
 
 def read_json_lines(path: Path) -> list[Json]:
-    return [json.loads(line) for line in gzip.open(path) if line.endswith(b"\n")]
+    """A machine that has lost power leaves its samples uncompressed."""
+    lines = gzip.open(path) if path.suffix == ".gz" else path.open("rb")
+    return [json.loads(line) for line in lines if line.endswith(b"\n")]
 
 
 def read_machine(directory: Path) -> Machine:
-    (path,) = directory.glob("machine-*.jsonl.gz")
+    (path,) = directory.glob("machine-*.jsonl*")
     summaries = [
         json.load(gzip.open(end_file.with_suffix(".json.gz")))["summary"]
         for end_file in directory.glob("host-*.end")
     ]
-    name = path.name.removeprefix("machine-").removesuffix(".jsonl.gz")
+    name = path.name.removeprefix("machine-").partition(".")[0]
     return Machine(name, directory, read_json_lines(path), summaries)
 
 
@@ -171,7 +173,7 @@ def main() -> None:
     period = (start_time + plan["storm"]["start"], min(times["kill"], times["end"]))
     rates = {machine.name: machine.compute_rates(*period) for machine in machines}
     rows = []
-    for role in ("server", "host", "manager"):
+    for role in ("server", "host", "coordinator", "manager"):
         role_rates = [row for name, row in rates.items() if name.startswith(role)]
         role_rates.sort(key=itemgetter("idle"), reverse=True)
         count = -(-9 * len(role_rates) // 10)

@@ -124,3 +124,29 @@ The tables say which servers are slow, but not what their threads wait for. One 
 3. Do the other faults of the main job (the leader, the paths, a coordinator, a power loss) hold on separate machines?
 
 A quarter of the pool answers them: 24 servers at the target's rate for each, with all 400 hosts and 12,000 disks on 25 machines.
+
+## A quarter of the pool, at 3b422945
+
+27 server machines with devices of 12,500 units/s carried the load of 24: 300,000 units/s, of which 89% were reserved, at a depth of 128. The leader was killed at 22 s, 48 hosts lost their paths from 33 to 59 s, a coordinator was killed at 40 s, and a server lost power at 49 s.
+One run: P1 to P4 held, with a longest stall of 9.3 s. **50.0%** of the windows were met, at 262,000 units/s, and each of the 210 runs of misses had an event. Reserved disks stalled for 0.6 s after the paths' loss, 1.9 s after the coordinator's, and 3.8 s after the server's.
+
+**A slow machine is one that gets about 1.4 of its 8 cores,** whatever it asks for. A server at 10,500 units/s asks for 2.7:
+
+| Of a quiet server machine, from `perf` | Cores |
+| --- | --- |
+| the logic thread: kernel, our code, the C library, TLS | 0.32, 0.29, 0.12, 0.11 |
+| socket and storage threads | 0.22 |
+| the tunnel and its kernel workers | about 0.85 |
+| the kernel's workers for the virtual drive, which is 83% busy at any rate | about 0.5 |
+
+So the total CPU time per unit limits the slow servers, and most of it is not ours. They steadily deliver 3,000 to 6,000 units/s, and their capacity estimates say so.
+Plain TCP, without a drive, carried 4,600 to 8,400 transfers/s on 9 of the 27, and 13,200 to 19,400 on the others. **An even spread of the target's 12,500 is beyond these machines.**
+
+**They cannot be left out in advance.** The stolen time of the 52 large machines correlates with its own by 0.9 after 10 s, 0.7 after 40 s, and 0.3 after three minutes. A probe 50 s before the load predicted it with 0.33.
+At any time about a quarter of them lose three cores or more, which is more than the tenth that may be on leave.
+
+Two settings were tried on a third of the servers each, in two further runs with the thirds exchanged: polling for 2 ms, and offloading sockets from 30% of utilization instead of 80%. The median write took 31 and 32 ms with polling,
+47 and 28 ms with early offloading, and 35 and 27 ms with neither. It followed each third's stolen time, so neither was adopted.
+
+Both of those runs broke P3 in the prefill, when 6,700 disks write at once: the longest stall was 20.6 s in the first. The second is no evidence, because a mistake in its preparation had left the servers' file systems nearly full.
+The servers said so at their start, and guests got `ENOSPC`.

@@ -168,6 +168,7 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
   remove_leaving_partial_copies(map, group);
   remove_partitioned_partial_copies(map, group);
   add_home_servers(map, group);
+  remove_relieved_substitutes(map, group);
 }
 
 /// Adds a member beside a departing one, once the group's only other member is complete.

@@ -155,6 +155,17 @@ void remove_members_on_leave(const pb::ClusterMap& map, pb::Group& group) {
   }
 }
 
+void remove_relieved_substitutes(const pb::ClusterMap& map, pb::Group& group) {
+  if (!group.has_absent_server() || find_member(group, group.absent_server()) == nullptr) {
+    return;
+  }
+  for (int index = group.members_size() - 1; index >= 0 && group.members_size() > 2; --index) {
+    if (is_copy_deferred(group, group.members(index))) {
+      remove_member(map, group, group.members(index).server());
+    }
+  }
+}
+
 bool can_continue_leave(const pb::ClusterMap& map, const pb::Group& group) {
   const auto copy = std::ranges::find_if(group.members(), [&](const pb::Member& member) {
     return is_full_copy(member) && map.servers(static_cast<int>(member.server())).is_up();

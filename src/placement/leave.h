@@ -61,6 +61,9 @@ void end_expired_leaves(pb::ClusterMap& next);
 
 /// For a group with a live full copy. Removes the members on leave that are down or can leave it.
 void remove_members_on_leave(const pb::ClusterMap& map, pb::Group& group);
+/// For the same groups. Once `absent_server` is a member again, its substitutes keep what they have
+/// and take no more writes, so that the catch-up adds no third copy to the pool's load.
+void remove_relieved_substitutes(const pb::ClusterMap& map, pb::Group& group);
 /// Returns true if each write of `group` is on a live full copy, and on another server that is up
 /// or on leave, and `absent_server` is still a home server on leave.
 bool can_continue_leave(const pb::ClusterMap& map, const pb::Group& group);

@@ -146,6 +146,35 @@ TEST_F(LeaveForSlowness, IsReportedAndEndsWhileTwoFailedServersLeaveGroupsUnavai
   expect_promises();
 }
 
+// A third copy of the returning servers' writes would exceed the pool's capacity.
+TEST(SlowRecovery, EveryWindowHoldsFromTenSecondsAfterTwoDevicesRecover) {
+  constexpr uint32_t kServerCount = 12;
+  constexpr double kServerUnits = 500;
+  constexpr size_t kDiskCount = 12;
+  SimCluster cluster(
+      {.server_count = kServerCount,
+       .layout = {.group_count = 22 * kServerCount},
+       .server = {.device_model = DeviceModelConfig{.units_per_second = kServerUnits}}});
+  const auto reservation =
+      static_cast<uint64_t>(0.88 * kServerCount * kServerUnits / 1.7 / kDiskCount);
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    cluster.add_disk({.host = index % 2, .size_bytes = 24 * kMiB, .reservation = reservation});
+  }
+  for (const auto& disk : cluster.get_disks()) {
+    disk->start_workload({.queue_depth = 64, .write_share = 0.7, .sizes = {{kSectorBytes}}});
+  }
+  cluster.run_for(3s);
+  for (const double speed : {0.25, 0.25, 1.0}) {
+    for (const ServerId server : {1, 2}) {
+      cluster.get_server(server).get_role().set_model_speed(speed);
+    }
+    cluster.record_failover("the reservations exceed the capacity until two devices recover");
+    cluster.run_for(9s);
+  }
+  cluster.run_for(11s);
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
 struct SlowMachines {
   const char* name;
   CpuOptions healthy_cpu;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "placement/map_transitions.h"
+#include "placement/merge.h"
 #include "placement/pool_version.h"
 #include "unit/placement/single_transitions.h"
 
@@ -113,6 +114,23 @@ TEST_F(Leaves, EndWithTheTimeoutADrainOrAReturn) {
     map = next;
     EXPECT_GE(count_copying_members(), group_count);
     EXPECT_TRUE(std::ranges::none_of(map.groups(), &pb::Group::has_absent_server));
+  }
+}
+
+TEST_F(Leaves, AReturnRelievesTheSubstitutesWhichStayHolders) {
+  create_pool("abcd");
+  start_leave_of(0);
+  const pb::ClusterMap leave_map = map;
+  map = join_server(map, {0, 1, 2}).value();
+  for (int index = 0; index < map.groups_size(); ++index) {
+    EXPECT_EQ(map.groups(index).members_size(), 2);
+    for (const pb::Member& member : leave_map.groups(index).members()) {
+      EXPECT_TRUE(is_holder(map.groups(index), member.server()));
+    }
+  }
+  map = evict_servers(map, std::array{Eviction{1}});
+  for (const pb::Group& group : map.groups()) {
+    EXPECT_TRUE(has_live_data(map, group) || can_start_merge(map, group));
   }
 }
 

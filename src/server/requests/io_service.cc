@@ -41,9 +41,10 @@ Result<> validate_request(const IoRequest& request, size_t data_bytes, GroupId g
 /// A host cannot abandon a write that it has sent, so the writes in flight when the store becomes
 /// full must fit into its reserve.
 ServerLoad limit_credit_to_space(ServerLoad load, SpaceUsage usage) {
-  // The reserve is 9% of the capacity, so only a very small store depends on this estimate.
+  // The reserve is over 3% of the capacity, so only a very small store depends on this estimate.
   constexpr uint64_t kWriterCount = 16;
-  const uint64_t limit_bytes = usage.capacity_bytes + usage.capacity_bytes / 16;
+  const uint64_t limit_bytes =
+      usage.capacity_bytes + (usage.max_used_bytes - usage.capacity_bytes) * 2 / 3;
   const uint64_t free_units = (limit_bytes - std::min(limit_bytes, usage.used_bytes)) / kUnitBytes;
   load.credit_units =
       std::min<uint64_t>(std::numeric_limits<uint16_t>::max(), 1 + free_units / kWriterCount);

@@ -159,6 +159,12 @@ void Replicator::handle_map() {
         map->drop_group(index);
       }
     }
+    // A new member may copy the last write while that is in doubt.
+    for (const pb::Member& member : group.members()) {
+      if (member.join_epoch() > map_epoch_) {
+        owe_watermark(member.server());
+      }
+    }
   }
   map_epoch_ = pool_.map->epoch();
   // A substitute passes the watermark on to the server that has missed it, even after this session.

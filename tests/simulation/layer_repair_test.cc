@@ -6,7 +6,6 @@
 #include "sim/cluster/snapshot_model.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/cluster/stored_layers.h"
-#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -209,6 +208,56 @@ TEST_F(LayerRepair, CollectedExtentIsNoRollbackToAReturningPartner) {
   expect_intact_disk();
 }
 
+// Seed 945000023 at 3b422945.
+TEST_F(LayerRepair, WriteInDoubtAboveACollectedVersionEndsInACatchUp) {
+  constexpr ByteRange kHalfBlock{0, kUnitBytes / 2};
+  take_snapshot();
+  ASSERT_TRUE(disk->write_range(kHalfBlock));
+  cluster.run_for(2s);
+  // Server 1 retains the previous write beneath this one.
+  cluster.leave_write_in_doubt(1);
+  cluster.crash_and_evict(1);
+  cluster.get_server(0).frame_filter = nullptr;
+  cluster.move_disk();
+  ASSERT_TRUE(disk->read_range(get_block(0)));
+  const SimSnapshot& snapshot = take_snapshot();
+  ASSERT_TRUE(disk->write_range(kHalfBlock));
+  delete_snapshot(snapshot);
+  set_needs_tombstones();
+  return_home_server(1);
+  EXPECT_THAT(get_status(), Not(HasSubstr(kRollbackProblem)));
+  expect_intact_disk();
+}
+
+// The next owner's repair of the lower layer could otherwise expose its data on a member that has
+// omitted the tombstone.
+TEST_F(LayerRepair, TrimOfASectorThatIsDeferredInALowerLayerDemandsATombstone) {
+  cluster.start_partial_write(0);
+  ASSERT_FALSE(model.take_snapshots({disk}, 50ms).front()->is_created());
+  cluster.crash_owner();
+  std::map<uint64_t, bool> demands_tombstone;
+  for (const ServerId index : {0, 1}) {
+    ServerNode& server = cluster.get_server(index);
+    for (const StoredSector& sector : list_stored_sectors(server.device)) {
+      server.device.set_unreadable(sector.device_offset);
+    }
+    server.frame_filter = [&](const Identity&, const Frame& frame) {
+      if (frame.type == MessageType::kIoRequest) {
+        if (const auto request = frame.decode<IoRequest>();
+            request->operation == Operation::kZero) {
+          demands_tombstone[request->offset] = (request->flags & kIoFlagSparseZero) == 0;
+        }
+      }
+      return kDeliverFrame;
+    };
+  }
+  cluster.move_disk();
+  ASSERT_TRUE(trim_range(get_block(0)) && trim_range(get_block(2)));
+  EXPECT_THAT(demands_tombstone,
+              testing::ElementsAre(testing::Pair(move_to_layer(get_block(0), 1).offset, true),
+                                   testing::Pair(move_to_layer(get_block(2), 1).offset, false)));
+}
+
 TEST_F(LayerRepair, CollectedExtentIsNoRollbackToAReplay) {
   // No record of server 1 covers this write, so the host keeps it in its log.
   cluster.block_backfill(2);
@@ -297,7 +346,7 @@ TEST_F(LayerRepair, NewMemberFreesTheDataBeneathTheLastWrite) {
     }
     return bytes;
   };
-  // The host owes its watermark only to the members that it has written to.
+  // The new member copies the write before its source has the watermark.
   for (const ServerId server : {0, 1}) {
     SingleGroupCluster::delay_messages(
         cluster.get_server(server),
@@ -306,9 +355,6 @@ TEST_F(LayerRepair, NewMemberFreesTheDataBeneathTheLastWrite) {
   ASSERT_TRUE(disk->write_range(get_block(0)));
   ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-1/drain").status, 200);
   cluster.run_for(10s);
-  expect_unless_open_bug("SNAP-1", get_stored_bytes(), testing::Eq(kWholeDisk.length));
-  ASSERT_TRUE(disk->write_range(get_block(1)));
-  cluster.run_for(3s);
   EXPECT_EQ(get_stored_bytes(), kWholeDisk.length);
 }
 

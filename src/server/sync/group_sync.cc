@@ -251,19 +251,38 @@ void GroupSync::collect_offers(const Extent& incoming) {
   if (plan_.mode != SyncMode::kAuthoritative) {
     return;
   }
-  for (const Extent& extent : list_rolled_back_versions(context_, plan_.source.group, incoming)) {
+  for (const Extent& extent : list_offers(incoming)) {
     offered_extents_.push_back(extent);
     // No such write was in flight during the scan, and an older release ignores the offer. No such
     // release has layers, with which a source may decline an offer for good.
     has_page_failed_ |=
-        is_superseded(*fences_, extent) && !context_.access.get_layers().has_state(extent.disk);
+        is_superseded(*fences_, extent) &&
+        (!context_.access.get_layers().has_state(extent.disk) || is_retained_version(extent));
   }
+}
+
+std::vector<Extent> GroupSync::list_offers(const Extent& incoming) const {
+  std::vector<Extent> extents = list_rolled_back_versions(context_, plan_.source.group, incoming);
+  std::erase_if(extents, [this](const Extent& extent) {
+    return declined_versions_.contains({extent.disk, extent.version});
+  });
+  return extents;
+}
+
+bool GroupSync::is_retained_version(const Extent& extent) const {
+  return !select_ranges(context_.store, plan_.source.group, extent.disk, extent.range,
+                        [&](const Extent& local) { return local.version != extent.version; })
+              .empty();
 }
 
 void GroupSync::offer_extents(int member_index) {
   const auto& members = context_.maps.get_map().groups(plan_.source.group).members();
   if (offered_extents_.empty() || member_index > members.size()) {
-    offered_extents_.clear();
+    for (const Extent& extent : std::exchange(offered_extents_, {})) {
+      if (context_.access.get_layers().has_state(extent.disk) && is_superseded(*fences_, extent)) {
+        declined_versions_.emplace(extent.disk, extent.version);
+      }
+    }
     return resolve_lost_writes();
   }
   const bool is_last = member_index == members.size();
@@ -335,6 +354,7 @@ void GroupSync::finish_page() {
   } else {
     page_start_ = page_end_;
     corrupt_ranges_.clear();
+    declined_versions_.clear();
     scan_timer_.start_soon();
   }
 }
@@ -344,6 +364,8 @@ void GroupSync::finish(bool is_complete) {
 }
 
 bool GroupSync::should_replace(const Extent& incoming, const Extent& local) const {
+  Extent source_state = incoming;
+  source_state.range = local.range;
   // A newer extent of the current session stays: its host retries it until every member has it, or
   // the next owner finds it in doubt here.
   return is_newer_extent(incoming, local) ||
@@ -352,8 +374,7 @@ bool GroupSync::should_replace(const Extent& incoming, const Extent& local) cons
          (plan_.mode == SyncMode::kAuthoritative && local.version > incoming.version &&
           (is_superseded(*fences_, local) ||
            confirmed_versions_.contains({local.disk, local.version})) &&
-          is_enforced(SafetyRule::kReplaceSuperseded) &&
-          !replaces_confirmed_version(context_, plan_.source.group, incoming, local));
+          is_enforced(SafetyRule::kReplaceSuperseded) && list_offers(source_state).empty());
 }
 
 }  // namespace flowdisk

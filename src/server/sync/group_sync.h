@@ -71,6 +71,9 @@ class GroupSync {
   void continue_page();
   /// Adds to `offered_extents_` what the source lacks, if `incoming` is its state.
   void collect_offers(const Extent& incoming);
+  std::vector<Extent> list_offers(const Extent& incoming) const;
+  /// Returns true if a write in doubt has replaced `extent`. That write stays until the offer ends.
+  bool is_retained_version(const Extent& extent) const;
   /// Offers the extents to the members from `member_index` on, and then to the source. Once that
   /// has them, no comparison finds them again.
   void offer_extents(int member_index);
@@ -100,6 +103,9 @@ class GroupSync {
   /// See server/repair/rollback_repair.h. A write that is confirmed during a scan is among them
   /// too.
   std::vector<Extent> offered_extents_;
+  /// The offered versions of this page that no member needs, because it has collected or omitted
+  /// them.
+  std::set<std::pair<DiskId, Version>> declined_versions_;
   /// The versions of this page that were confirmed before its scan, and that may not be restored.
   /// One that the source lacks is then given up, even if its session still runs.
   std::set<std::pair<DiskId, Version>> confirmed_versions_;

@@ -73,11 +73,10 @@ pb::LayerState read_layer_state(const ServerNode& server, DiskId disk) {
 }
 
 bool is_garbage(const Extent& extent, std::span<const Extent> extents,
-                const std::set<LayerId>& read_layers, uint32_t top_layer) {
+                const std::set<LayerId>& read_layers) {
   const auto reader = read_layers.lower_bound(get_layer(extent.range));
   const auto hides_extent = [&](const Extent& other) {
     return get_layer(other.range) > get_layer(extent.range) && get_layer(other.range) <= *reader &&
-           (!other.is_in_doubt || get_layer(other.range) < top_layer) &&
            strip_layer(other.range).overlaps(strip_layer(extent.range));
   };
   return extent.kind != ExtentKind::kZero &&
@@ -122,7 +121,7 @@ std::string describe_garbage(SimCluster& cluster, DiskId disk,
           list_stored_extents(node, node.inspect_range({group, {disk, 0}, {disk, kMaxDiskBytes}}));
       const pb::LayerState state = read_layer_state(node, disk);
       for (const Extent& extent : extents) {
-        if (is_garbage(extent, extents, read_layers, state.top_layer())) {
+        if (is_garbage(extent, extents, read_layers)) {
           return fmt::format(
               "{} keeps garbage in group {}, disk {:x}, layer {}, offset {}, with the state {}",
               node.get_name(), group, disk, get_layer(extent.range),

@@ -1,6 +1,5 @@
 #include "backup/image_file.h"
 
-#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fcntl.h>
 
@@ -21,7 +20,6 @@ constexpr std::string_view kLabelPrefix = "flowdisk-1";
 constexpr uint64_t kDefaultClusterBytes = 64 * kKiB;
 /// QEMU's limit.
 constexpr uint64_t kMaxL1TableBytes = 32 * kMiB;
-constexpr uint64_t kTableEntryBytes = 8;
 
 std::string run_qemu_img(std::vector<std::string> words) {
   const std::string description = "qemu-img " + words.front();
@@ -38,15 +36,6 @@ std::optional<ImageLabel> find_label(const json& info) {
     }
   }
   return std::nullopt;
-}
-
-/// Returns the bytes of the image that one L2 table maps.
-uint64_t get_table_span(uint64_t cluster_bytes) {
-  return cluster_bytes / kTableEntryBytes * cluster_bytes;
-}
-
-uint64_t count_l1_table_bytes(uint64_t image_bytes, uint64_t cluster_bytes) {
-  return (image_bytes / get_table_span(cluster_bytes) + 1) * kTableEntryBytes;
 }
 
 uint64_t estimate_file_bytes(const RangeList& ranges, uint64_t image_bytes,
@@ -122,25 +111,11 @@ void NewImageFile::check_path_unused() const {
   }
 }
 
-NbdImage NewImageFile::create_image(uint64_t size_bytes, uint64_t cluster_bytes,
-                                    const Path& backing_path) const {
-  std::vector<std::string> words{"create", "-f", "qcow2", "-o",
-                                 fmt::format("cluster_size={}", cluster_bytes)};
-  if (!backing_path.empty()) {
-    const Path name = relative(backing_path, path_.parent_path());
-    words.insert(words.end(),
-                 {"-F", "qcow2", "-b", name.string().contains(':') ? "." / name : name});
-  }
-  words.insert(words.end(), {temporary_path_, std::to_string(size_bytes)});
-  run_qemu_img(std::move(words));
-  // By default QEMU reads the whole L1 table before each write, searches a cache of 32 MiB for each
-  // L2 table, and syncs twice for each new one. `publish_file` syncs the complete file instead.
-  const std::string options =
-      "driver=qcow2,overlap-check=constant,l2-cache-size=1M,file.filename=" +
-      absl::StrReplaceAll(temporary_path_, {{",", ",,"}});
-  return NbdImage::start_server(
-      {"qemu-nbd", "--cache=unsafe", "--aio=io_uring", "--discard=unmap", "--image-opts", options},
-      path_.string());
+Qcow2Writer NewImageFile::create_image(uint64_t size_bytes, uint64_t cluster_bytes,
+                                       const Path& backing_path) const {
+  const Path name = backing_path.empty() ? Path() : relative(backing_path, path_.parent_path());
+  return Qcow2Writer({temporary_path_, path_, size_bytes, cluster_bytes,
+                      name.string().contains(':') ? "." / name : name});
 }
 
 void NewImageFile::publish_file(const ImageLabel& label) const {

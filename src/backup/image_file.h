@@ -1,9 +1,11 @@
-// Image files, through qemu-img and qemu-nbd. Everything throws `Failure`.
+// Image files. They are read and labelled through qemu-img and qemu-nbd. Everything throws
+// `Failure`.
 #pragma once
 
 #include <optional>
 
 #include "backup/nbd_image.h"
+#include "backup/qcow2_writer.h"
 #include "backup/range_list.h"
 #include "config/files.h"
 
@@ -46,9 +48,9 @@ class NewImageFile {
   ~NewImageFile();
 
   /// `backing_path` may be empty. The file names it relative to its own directory.
-  NbdImage create_image(uint64_t size_bytes, uint64_t cluster_bytes,
-                        const Path& backing_path) const;
-  /// Requires that the image is closed.
+  Qcow2Writer create_image(uint64_t size_bytes, uint64_t cluster_bytes,
+                           const Path& backing_path) const;
+  /// Requires that the writer has finished.
   void publish_file(const ImageLabel& label) const;
 
  private:

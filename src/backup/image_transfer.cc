@@ -19,28 +19,16 @@ RangeList scan_image(const NbdImage& image) {
   return ranges;
 }
 
-/// Zeroes the large holes among `changes` in `destination`, and returns the other changes.
-RangeList transfer_holes(const NbdImage& source, const NbdImage& destination,
-                         const RangeList& changes, uint64_t cluster_bytes) {
+/// Returns `changes` without its large holes.
+RangeList list_changed_data(const NbdImage& source, const RangeList& changes,
+                            uint64_t cluster_bytes) {
   RangeList data(source.get_size(), cluster_bytes);
   for (const ByteRange& change : changes.get_ranges()) {
     if (change.length < kMinExaminedBytes) {
       data.add_range(change);
-      continue;
+    } else {
+      source.visit_ranges(change, [&](ByteRange range) { data.add_range(range); }, [](uint64_t) {});
     }
-    uint64_t hole_start = change.offset;
-    const auto end_hole = [&](uint64_t end) {
-      zero_range(destination, {hole_start, std::max(end, hole_start) - hole_start});
-    };
-    source.visit_ranges(
-        change,
-        [&](ByteRange range) {
-          end_hole(range.offset / cluster_bytes * cluster_bytes);
-          data.add_range(range);
-          hole_start = data.get_ranges().back().end();
-        },
-        [](uint64_t) {});
-    end_hole(change.end());
   }
   return data;
 }
@@ -48,27 +36,40 @@ RangeList transfer_holes(const NbdImage& source, const NbdImage& destination,
 }  // namespace
 
 uint64_t export_image(const std::string& uri, const NewImageFile& file, const ExportBase& base) {
-  const bool is_full = base.backing_path.empty();
   const NbdImage source = NbdImage::connect_uri(uri);
-  RangeList ranges = scan_image(NbdImage::connect_uri(uri, base.bitmap_name));
-  const uint64_t cluster_bytes = choose_cluster_bytes(ranges, source.get_size());
-  // QEMU would complete a partial cluster from the backing file.
-  ranges = ranges.widen_ranges(cluster_bytes);
-  const NbdImage destination =
-      file.create_image(source.get_size(), cluster_bytes, base.backing_path);
-  if (!is_full) {
-    ranges = transfer_holes(source, destination, ranges, cluster_bytes);
-  }
-  copy_ranges(source, destination, ranges, /*is_destination_zeroed=*/is_full);
-  destination.flush();
-  return ranges.count_bytes();
+  RangeList changes = scan_image(NbdImage::connect_uri(uri, base.bitmap_name));
+  const uint64_t cluster_bytes = choose_cluster_bytes(changes, source.get_size());
+  changes = changes.widen_ranges(cluster_bytes);
+  const RangeList data =
+      base.backing_path.empty() ? changes : list_changed_data(source, changes, cluster_bytes);
+  Qcow2Writer writer = file.create_image(source.get_size(), cluster_bytes, base.backing_path);
+  auto change = changes.get_ranges().begin();
+  uint64_t written_end = 0;
+  const auto write_holes_until = [&](uint64_t end) {
+    for (; change != changes.get_ranges().end() && change->offset < end; ++change) {
+      if (const uint64_t start = std::max(written_end, change->offset); start < change->end()) {
+        writer.write_zeros({start, std::min(end, change->end()) - start});
+      }
+      if (change->end() > end) {
+        return;
+      }
+    }
+  };
+  read_ranges(source, data, [&](uint64_t offset, std::span<const char> bytes) {
+    write_holes_until(offset);
+    writer.write_data(offset, bytes);
+    written_end = offset + bytes.size();
+  });
+  write_holes_until(source.get_size());
+  writer.finish_file();
+  return data.count_bytes();
 }
 
 uint64_t import_image(const Path& path, const std::string& format, const std::string& uri) {
   const NbdImage destination = NbdImage::connect_uri(uri);
   const NbdImage source = open_image(path, format);
   const RangeList ranges = scan_image(source);
-  copy_ranges(source, destination, ranges, /*is_destination_zeroed=*/true);
+  copy_ranges(source, destination, ranges);
   return ranges.count_bytes();
 }
 

@@ -4,6 +4,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "config/failure.h"
 #include "config/interruption.h"
@@ -13,6 +14,7 @@ namespace {
 
 /// The length of a request is a 32-bit field.
 constexpr uint64_t kMaxStatusBytes = 2 * kGiB;
+constexpr size_t kMaxStatusRequestCount = 16;
 constexpr int kPollTimeoutMs = 200;
 /// `NBD_STATE_DIRTY` of QEMU.
 constexpr uint32_t kStateDirty = 1;
@@ -21,6 +23,33 @@ int store_extents(void* destination, const char* /*context*/, uint64_t /*offset*
                   uint32_t* entries, size_t entry_count, int* /*error*/) {
   static_cast<std::vector<uint32_t>*>(destination)->assign(entries, entries + entry_count);
   return 0;
+}
+
+struct StatusRequest {
+  ByteRange range;
+  int64_t cookie = 0;
+  /// Pairs of a length and a state.
+  std::vector<uint32_t> entries;
+};
+
+void poll_images(std::span<const NbdImage* const> images) {
+  std::vector<pollfd> descriptors;
+  for (const NbdImage* image : images) {
+    const unsigned direction = nbd_aio_get_direction(image->get_handle());
+    descriptors.push_back(
+        {.fd = static_cast<int>(image->check_result(nbd_aio_get_fd(image->get_handle()))),
+         .events =
+             static_cast<int16_t>(((direction & LIBNBD_AIO_DIRECTION_READ) != 0 ? POLLIN : 0) |
+                                  ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0 ? POLLOUT : 0))});
+  }
+  poll(descriptors.data(), descriptors.size(), kPollTimeoutMs);
+  check_interruption();
+  auto descriptor = descriptors.begin();
+  for (const NbdImage* image : images) {
+    if ((descriptor++)->revents != 0) {
+      image->check_result(nbd_poll(image->get_handle(), 0));
+    }
+  }
 }
 
 }  // namespace
@@ -63,51 +92,47 @@ int64_t NbdImage::check_result(int64_t result) const {
 
 uint64_t NbdImage::get_size() const { return check_result(nbd_get_size(get_handle())); }
 
-void NbdImage::flush() const { check_result(nbd_flush(get_handle(), 0)); }
-
-void NbdImage::visit_ranges(ByteRange range, absl::FunctionRef<void(ByteRange)> visitor,
-                            absl::FunctionRef<void(uint64_t)> on_progress) const {
-  for (uint64_t offset = range.offset; offset < range.end();) {
-    const uint64_t start = offset;
-    // Pairs of a length and a state.
-    std::vector<uint32_t> entries;
-    const int64_t cookie = check_result(
-        nbd_aio_block_status(get_handle(), std::min(range.end() - offset, kMaxStatusBytes), offset,
-                             {.callback = store_extents, .user_data = &entries}, {}, 0));
-    while (check_result(nbd_aio_command_completed(get_handle(), cookie)) == 0) {
-      poll_images({this});
-    }
-    for (size_t index = 0; index + 1 < entries.size() && offset < range.end(); index += 2) {
-      const uint64_t length = std::min<uint64_t>(entries[index], range.end() - offset);
-      const uint32_t state = entries[index + 1];
-      if (has_bitmap_ ? (state & kStateDirty) != 0 : (state & LIBNBD_STATE_ZERO) == 0) {
-        visitor({offset, length});
-      }
-      offset += length;
-    }
-    if (offset == start) {
-      throw Failure("'{}': the block status of offset {} has no extent", name_, offset);
-    }
-    on_progress(offset - start);
+void NbdImage::wait_for_command(int64_t cookie,
+                                std::span<const NbdImage* const> polled_images) const {
+  while (check_result(nbd_aio_command_completed(get_handle(), cookie)) == 0) {
+    poll_images(polled_images);
   }
 }
 
-void poll_images(std::initializer_list<const NbdImage*> images) {
-  std::vector<pollfd> descriptors;
-  for (const NbdImage* image : images) {
-    const unsigned direction = nbd_aio_get_direction(image->get_handle());
-    descriptors.push_back(
-        {.fd = static_cast<int>(image->check_result(nbd_aio_get_fd(image->get_handle()))),
-         .events =
-             static_cast<int16_t>(((direction & LIBNBD_AIO_DIRECTION_READ) != 0 ? POLLIN : 0) |
-                                  ((direction & LIBNBD_AIO_DIRECTION_WRITE) != 0 ? POLLOUT : 0))});
-  }
-  poll(descriptors.data(), descriptors.size(), kPollTimeoutMs);
-  check_interruption();
-  auto descriptor = descriptors.begin();
-  for (const NbdImage* image : images) {
-    if ((descriptor++)->revents != 0) {
-      image->check_result(nbd_poll(image->get_handle(), 0));
+void NbdImage::visit_ranges(ByteRange range, absl::FunctionRef<void(ByteRange)> visitor,
+                            absl::FunctionRef<void(uint64_t)> on_progress) const {
+  const auto send_request = [this](StatusRequest& request) {
+    request.entries.clear();
+    request.cookie = check_result(
+        nbd_aio_block_status(get_handle(), request.range.length, request.range.offset,
+                             {.callback = store_extents, .user_data = &request.entries}, {}, 0));
+  };
+  std::deque<StatusRequest> requests;
+  for (uint64_t next_offset = range.offset; next_offset < range.end() || !requests.empty();) {
+    while (next_offset < range.end() && requests.size() < kMaxStatusRequestCount) {
+      const uint64_t length = std::min(range.end() - next_offset, kMaxStatusBytes);
+      send_request(requests.emplace_back(ByteRange{next_offset, length}));
+      next_offset += length;
+    }
+    auto& [rest, cookie, entries] = requests.front();
+    wait_for_command(cookie, std::array{this});
+    const uint64_t start = rest.offset;
+    for (size_t index = 0; index + 1 < entries.size() && rest.length > 0; index += 2) {
+      const uint64_t length = std::min<uint64_t>(entries[index], rest.length);
+      const uint32_t state = entries[index + 1];
+      if (has_bitmap_ ? (state & kStateDirty) != 0 : (state & LIBNBD_STATE_ZERO) == 0) {
+        visitor({rest.offset, length});
+      }
+      rest = {rest.offset + length, rest.length - length};
+    }
+    if (rest.offset == start) {
+      throw Failure("'{}': the block status of offset {} has no extent", name_, start);
+    }
+    on_progress(rest.offset - start);
+    if (rest.length > 0) {
+      send_request(requests.front());
+    } else {
+      requests.pop_front();
     }
   }
 }

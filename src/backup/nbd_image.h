@@ -4,6 +4,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,7 +28,9 @@ class NbdImage {
   /// Visits ascending parts of `range`. Passes the length of each examined part to `on_progress`.
   void visit_ranges(ByteRange range, absl::FunctionRef<void(ByteRange)> visitor,
                     absl::FunctionRef<void(uint64_t)> on_progress) const;
-  void flush() const;
+  /// Retires the command `cookie`, and meanwhile serves the connections of `polled_images`, which
+  /// include this one. Throws after a signal.
+  void wait_for_command(int64_t cookie, std::span<const NbdImage* const> polled_images) const;
 
   /// Returns `result` of a call to libnbd, unless it is negative.
   int64_t check_result(int64_t result) const;
@@ -39,9 +42,5 @@ class NbdImage {
   bool has_bitmap_;
   std::unique_ptr<nbd_handle, void (*)(nbd_handle*)> handle_;
 };
-
-/// Waits briefly for the connections, and completes the commands that are answered. Throws after a
-/// signal.
-void poll_images(std::initializer_list<const NbdImage*> images);
 
 }  // namespace flowdisk::backup

@@ -3,8 +3,7 @@
 #include <libnbd.h>
 
 #include <algorithm>
-#include <map>
-#include <optional>
+#include <deque>
 
 #include "backup/progress_bar.h"
 
@@ -12,127 +11,102 @@ namespace flowdisk::backup {
 namespace {
 
 constexpr uint64_t kMaxChunkBytes = 1 * kMiB;
+/// For each connection.
 constexpr uint64_t kMaxInFlightBytes = 16 * kMiB;
 constexpr size_t kMaxInFlightCount = 128;
-constexpr uint64_t kMaxZeroBytes = 1 * kGiB;
 
 struct Chunk {
   uint64_t offset = 0;
   std::vector<char> data;
-
-  bool is_zero() const { return std::ranges::count(data, 0) == std::ssize(data); }
+  int64_t cookie = 0;
 };
 
-/// The incomplete commands of one connection.
-class CommandSet {
+/// The commands of one connection, which are retired in their order.
+class CommandQueue {
  public:
-  explicit CommandSet(const NbdImage& image) : image_(image) {}
+  using Handler = absl::FunctionRef<void(Chunk)>;
 
-  size_t get_count() const { return chunks_.size(); }
-  /// `cookie` is the result of the call that started the command.
-  void add_command(int64_t cookie, Chunk chunk) {
-    chunks_[image_.check_result(cookie)] = std::move(chunk);
-  }
-
-  std::optional<Chunk> take_completed() {
-    const int64_t cookie =
-        chunks_.empty() ? 0
-                        : image_.check_result(nbd_aio_peek_command_completed(image_.get_handle()));
-    if (cookie == 0) {
-      return std::nullopt;
-    }
-    image_.check_result(nbd_aio_command_completed(image_.get_handle(), cookie));
-    return std::move(chunks_.extract(cookie).mapped());
-  }
-
- private:
-  const NbdImage& image_;
-  std::map<int64_t, Chunk> chunks_;
-};
-
-class RangeCopy {
- public:
-  RangeCopy(const NbdImage& source, const NbdImage& destination, uint64_t total_bytes,
-            bool is_destination_zeroed)
-      : source_(source),
-        destination_(destination),
-        is_destination_zeroed_(is_destination_zeroed),
-        progress_("copying ", total_bytes) {}
+  /// While it waits, it also serves the connections of `polled_images`, which include `image`.
+  CommandQueue(const NbdImage& image, std::vector<const NbdImage*> polled_images, Handler on_done)
+      : image_(image), polled_images_(std::move(polled_images)), on_done_(on_done) {}
 
   void start_read(ByteRange range) {
-    while (in_flight_bytes_ + range.length > kMaxInFlightBytes ||
-           reads_.get_count() + writes_.get_count() >= kMaxInFlightCount) {
-      advance_commands();
-    }
-    in_flight_bytes_ += range.length;
-    Chunk chunk{range.offset, std::vector<char>(range.length)};
-    const int64_t cookie =
-        nbd_aio_pread(source_.get_handle(), chunk.data.data(), range.length, range.offset, {}, 0);
-    reads_.add_command(cookie, std::move(chunk));
+    Chunk& chunk = add_chunk({range.offset, std::vector<char>(range.length)});
+    chunk.cookie = image_.check_result(
+        nbd_aio_pread(image_.get_handle(), chunk.data.data(), range.length, range.offset, {}, 0));
+  }
+
+  void start_write(Chunk written) {
+    Chunk& chunk = add_chunk(std::move(written));
+    chunk.cookie = image_.check_result(nbd_aio_pwrite(image_.get_handle(), chunk.data.data(),
+                                                      chunk.data.size(), chunk.offset, {}, 0));
   }
 
   void finish_commands() {
-    while (in_flight_bytes_ > 0) {
-      advance_commands();
+    while (!chunks_.empty()) {
+      finish_oldest_command();
     }
   }
 
  private:
-  void advance_commands() {
-    poll_images({&source_, &destination_});
-    while (std::optional<Chunk> chunk = reads_.take_completed()) {
-      start_write(std::move(*chunk));
+  Chunk& add_chunk(Chunk chunk) {
+    while (in_flight_bytes_ + chunk.data.size() > kMaxInFlightBytes ||
+           chunks_.size() >= kMaxInFlightCount) {
+      finish_oldest_command();
     }
-    while (const std::optional<Chunk> chunk = writes_.take_completed()) {
-      finish_chunk(*chunk);
-    }
+    in_flight_bytes_ += chunk.data.size();
+    return chunks_.emplace_back(std::move(chunk));
   }
 
-  void start_write(Chunk chunk) {
-    const bool is_zero = chunk.is_zero();
-    if (is_zero && is_destination_zeroed_) {
-      finish_chunk(chunk);
-      return;
-    }
-    nbd_handle* const handle = destination_.get_handle();
-    const int64_t cookie =
-        is_zero ? nbd_aio_zero(handle, chunk.data.size(), chunk.offset, {}, 0)
-                : nbd_aio_pwrite(handle, chunk.data.data(), chunk.data.size(), chunk.offset, {}, 0);
-    writes_.add_command(cookie, std::move(chunk));
-  }
-
-  void finish_chunk(const Chunk& chunk) {
+  void finish_oldest_command() {
+    image_.wait_for_command(chunks_.front().cookie, polled_images_);
+    Chunk chunk = std::move(chunks_.front());
+    chunks_.pop_front();
     in_flight_bytes_ -= chunk.data.size();
-    progress_.add_bytes(chunk.data.size());
+    on_done_(std::move(chunk));
   }
 
-  const NbdImage& source_;
-  const NbdImage& destination_;
-  const bool is_destination_zeroed_;
-  ProgressBar progress_;
-  CommandSet reads_{source_};
-  CommandSet writes_{destination_};
+  const NbdImage& image_;
+  const std::vector<const NbdImage*> polled_images_;
+  const Handler on_done_;
+  std::deque<Chunk> chunks_;
   uint64_t in_flight_bytes_ = 0;
 };
 
-}  // namespace
-
-void copy_ranges(const NbdImage& source, const NbdImage& destination, const RangeList& ranges,
-                 bool is_destination_zeroed) {
-  RangeCopy copy(source, destination, ranges.count_bytes(), is_destination_zeroed);
+void read_chunks(CommandQueue reads, const RangeList& ranges) {
   for (const ByteRange& range : ranges.get_ranges()) {
     for (uint64_t offset = range.offset; offset < range.end(); offset += kMaxChunkBytes) {
-      copy.start_read({offset, std::min(kMaxChunkBytes, range.end() - offset)});
+      reads.start_read({offset, std::min(kMaxChunkBytes, range.end() - offset)});
     }
   }
-  copy.finish_commands();
+  reads.finish_commands();
 }
 
-void zero_range(const NbdImage& destination, ByteRange range) {
-  for (uint64_t offset = range.offset; offset < range.end(); offset += kMaxZeroBytes) {
-    destination.check_result(nbd_zero(destination.get_handle(),
-                                      std::min(kMaxZeroBytes, range.end() - offset), offset, 0));
-  }
+}  // namespace
+
+void read_ranges(const NbdImage& source, const RangeList& ranges,
+                 absl::FunctionRef<void(uint64_t, std::span<const char>)> visitor) {
+  ProgressBar progress("copying ", ranges.count_bytes());
+  const auto on_read = [&](const Chunk& chunk) {
+    visitor(chunk.offset, chunk.data);
+    progress.add_bytes(chunk.data.size());
+  };
+  read_chunks({source, {&source}, on_read}, ranges);
+}
+
+void copy_ranges(const NbdImage& source, const NbdImage& destination, const RangeList& ranges) {
+  ProgressBar progress("copying ", ranges.count_bytes());
+  const auto on_copied = [&](const Chunk& chunk) { progress.add_bytes(chunk.data.size()); };
+  CommandQueue writes(destination, {&source, &destination}, on_copied);
+  const auto on_read = [&](Chunk chunk) {
+    if (std::ranges::count(chunk.data, 0) == std::ssize(chunk.data)) {
+      on_copied(chunk);
+    } else {
+      writes.start_write(std::move(chunk));
+    }
+  };
+  read_chunks({source, {&source, &destination}, on_read}, ranges);
+  writes.finish_commands();
 }
 
 }  // namespace flowdisk::backup

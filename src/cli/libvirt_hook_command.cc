@@ -220,6 +220,15 @@ void check_restore(const Arguments& arguments, const Domain& domain) {
   }
 }
 
+void link_disk(HostAttachments& attachments, const std::string& disk, const Domain& domain,
+               bool is_migration) {
+  libvirt::claim_disk(disk, domain.get_uuid());
+  const Path socket_path = attachments.attach_disk(disk, domain.get_uuid(), is_migration);
+  // This link locks out every other process, so it follows the check for another guest.
+  libvirt::link_pid_file(disk, domain.get_pid_file());
+  libvirt::link_socket(disk, socket_path);
+}
+
 /// After a failure libvirt calls "release", which undoes the completed part.
 void attach_disks(const Arguments& arguments, const Domain& domain) {
   const std::vector<std::string> disks = domain.list_disks();
@@ -229,24 +238,42 @@ void attach_disks(const Arguments& arguments, const Domain& domain) {
   const bool is_migration = take_migration_mark(domain);
   HostAttachments attachments(arguments);
   for (const std::string& disk : disks) {
-    libvirt::claim_disk(disk, domain.get_uuid());
-    const Path socket_path = attachments.attach_disk(disk, domain.get_uuid(), is_migration);
-    // This link locks out every other process, so it follows the check for another guest.
-    libvirt::link_pid_file(disk, domain.get_pid_file());
-    libvirt::link_socket(disk, socket_path);
+    link_disk(attachments, disk, domain, is_migration);
   }
 }
 
 void watch_migrations(const Arguments& arguments, const Domain& domain) {
-  if (domain.list_disks().empty()) {
-    return;
-  }
   libvirt::start_migration_watcher(domain, [&] {
     HostAttachments attachments(arguments);
     for (const std::string& disk : libvirt::list_claimed_disks(domain.get_uuid())) {
       attachments.allow_migration(disk);
     }
   });
+}
+
+/// libvirt calls no hook for a hot-plug, so the operator runs this before `virsh attach-device`.
+void plug_disk(const Arguments& arguments, const Domain& domain) {
+  const std::string& disk = arguments.get_name("--disk");
+  if (domain.get_run_id().empty()) {
+    throw Failure("domain '{}' does not run; its next start attaches the disks of its XML",
+                  domain.get_name());
+  }
+  // A new link would give a fenced QEMU a later export.
+  if (std::ranges::count(domain.list_disks(), disk) > 0) {
+    arguments.fail("--disk", fmt::format("domain '{}' has this disk already", domain.get_name()));
+  }
+  const bool has_watcher = !libvirt::list_claimed_disks(domain.get_uuid()).empty();
+  HostAttachments attachments(arguments);
+  const absl::Cleanup release_unused_claim = [&] {
+    if (libvirt::get_linked_socket(disk).empty() &&
+        std::ranges::count(libvirt::list_claimed_disks(domain.get_uuid()), disk) > 0) {
+      libvirt::release_disk(disk);
+    }
+  };
+  link_disk(attachments, disk, domain, /*is_migration=*/false);
+  if (!has_watcher) {
+    watch_migrations(arguments, domain);
+  }
 }
 
 /// Runs for "stopped", because libvirt deletes the domain's status before "release".
@@ -293,8 +320,8 @@ void detach_disks(const Arguments& arguments, const Domain& domain) {
 }
 
 void run_hook(const Arguments& arguments) {
-  const std::string& operation =
-      arguments.get_choice("OPERATION", {"migrate", "restore", "prepare", "stopped", "release"});
+  const std::string& operation = arguments.get_choice(
+      "OPERATION", {"migrate", "restore", "prepare", "stopped", "release", "plug"});
   Domain domain(read_file("/dev/stdin"));
   if (operation == "migrate") {
     mark_migration(domain);
@@ -302,7 +329,11 @@ void run_hook(const Arguments& arguments) {
     check_restore(arguments, domain);
   } else if (operation == "prepare") {
     attach_disks(arguments, domain);
-    watch_migrations(arguments, domain);
+    if (!domain.list_disks().empty()) {
+      watch_migrations(arguments, domain);
+    }
+  } else if (operation == "plug") {
+    plug_disk(arguments, domain);
   } else if (operation == "stopped") {
     record_save(arguments, domain);
   } else {
@@ -313,11 +344,12 @@ void run_hook(const Arguments& arguments) {
 }  // namespace
 
 Command create_libvirt_hook_command() {
-  return {
-      "libvirt-hook",
-      "Attach or detach the disks of the domain on standard input; libvirt runs this",
-      {{"OPERATION", "migrate, restore, prepare, stopped or release", Parameter::Kind::kRequired}},
-      run_hook};
+  return {"libvirt-hook",
+          "Attach or detach the disks of the domain on standard input; libvirt runs this",
+          {{"OPERATION", "migrate, restore, prepare, stopped or release; plug before a hot-plug",
+            Parameter::Kind::kRequired},
+           {"--disk", "For plug: the disk that the running domain will get"}},
+          run_hook};
 }
 
 }  // namespace flowdisk

@@ -5,8 +5,8 @@
 //   DISK.pid        that domain's PID file; the agent admits no other process of its group
 //   UUID.migration  the token of an incoming migration that has not started QEMU yet
 //
-// A link changes only while its domain has no QEMU process, so a fenced QEMU that reconnects keeps
-// reaching the socket of its own, ended export. All functions throw.
+// A link changes only while no QEMU process of its domain has the disk, so a fenced QEMU that
+// reconnects keeps reaching the socket of its own, ended export. All functions throw.
 #pragma once
 
 #include <vector>

@@ -83,6 +83,16 @@ class LibvirtHost:
             "migrate", "payments", destination.uri, channel, *options, check=check
         )
 
+    def plug_disk(self, disk):
+        """Runs the manual's command in the daemon's namespaces."""
+        command = ["nsenter", f"--target={self.process.pid}", "--user", "--mount"]
+        command += [f"--pid=/proc/{self.process.pid}/ns/pid_for_children", "--preserve-credentials"]
+        command += [BUILD_DIRECTORY / "flowdisk", "libvirt-hook", "plug", f"--disk={disk}"]
+        command += ["--config=/etc/libvirt/flowdisk/client.toml"]
+        return run_program(
+            *command, check=False, input=self.run_virsh("dumpxml", "payments").stdout
+        )
+
     def get_state(self):
         return self.run_virsh("domstate", "payments").stdout.strip()
 

@@ -11,6 +11,7 @@ import uuid
 from pathlib import Path
 
 import pytest
+from libvirt_guest import LibvirtGuest
 from libvirt_host import LibvirtHost, write_domain
 from local_cluster import FLOWDISK, RELEASED_PROGRAM, connect_nbd, run_program, wait_until
 from mock_manager import replace_first_manager
@@ -90,6 +91,28 @@ def test_guest_starts_migrates_grows_survives_a_crash_and_restarts(cluster, dire
     assert "found the 8 files of the previous boot" in console.read_console()
     shut_down(first, console)
     check_file_system(cluster.attach_disk("payments"), directory)
+
+
+def test_hot_plugged_disk_has_its_serial_migrates_and_is_detached(cluster, directory, hosts):
+    first, second, _ = hosts
+    cluster.run("disk", "create", "logs", size="1G", serial="log-volume")
+    guest = LibvirtGuest(directory, first)
+    guest.run_command("true")
+    assert "does not exist" in first.plug_disk("missing").stderr
+    assert first.plug_disk("logs").returncode == 0
+    (directory / "logs.xml").write_text(guest.disk_xml.replace("payments", "logs"))
+    first.run_virsh("attach-device", "payments", directory / "logs.xml", "--persistent")
+    assert guest.wait_for_device("vda") == "log-volume"
+    expect_refusal(first.plug_disk("logs"), "has this disk already")
+    assert not list(first.get_link_path().parent.glob("missing.*"))
+    guest.write_text("vda", "plugged")
+    guest.migrate_domain(second)
+    assert guest.read_text("vda") == "plugged"
+    expect_refusal(first.plug_disk("payments"), "does not run")
+    cluster.run("disk", "detach", "logs", host="host-0", if_attached=True)
+    assert cluster.run_json("disk", "show", "logs")["host"] == "host-1"
+    second.run_virsh("destroy", "payments")
+    assert cluster.run_json("disk", "show", "logs")["exports"] == []
 
 
 def test_domain_starts_without_a_manager_where_its_disk_is_attached(cluster, directory, hosts):

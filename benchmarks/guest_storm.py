@@ -43,8 +43,9 @@ working_set = "4M"
 """
 
 
-def list_window_rates(samples: list[tuple[int, int]]) -> list[float]:
-    """`samples` are times in microseconds with the completions until then."""
+def list_window_rates(load_output: str) -> list[float]:
+    """The guest's load prints times in microseconds with the completions until then."""
+    samples = [(int(t), int(n)) for t, n in re.findall(r"(\d+):(\d+)", load_output)]
     times = [sample_time for sample_time, _ in samples]
     rates = []
     for start_time, start_count in samples:
@@ -90,7 +91,7 @@ def run_guest(
         finally:
             guest.process.terminate()
             guest.process.wait()
-    rates = list_window_rates([(int(t), int(n)) for t, n in re.findall(r"(\d+):(\d+)", output)])
+    rates = list_window_rates(output)
     met_count: int = sum(rate >= options.reservation for rate in rates)
     print(
         f"| {protocol} | {met_count} of {len(rates)} | {min(rates):,.0f} | "

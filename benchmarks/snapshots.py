@@ -197,7 +197,6 @@ def main() -> None:
         start_cluster(servers=4, hosts=options.hosts, server_iops=0, server_size="4G") as cluster,
         tempfile.TemporaryDirectory(prefix="exports-") as directory,
     ):
-        cluster.run("snapshot", "enable")
         api = Api(cluster)
         print("| Operation | Runs | Median, ms | Highest, ms |\n| --- | --- | --- | --- |")
         measure_single_operations(cluster, api, options.count)

@@ -4,7 +4,8 @@ info:
   version: "1"
   description: |
     Clients authenticate with a certificate of the cluster's authority. An `admin` certificate may
-    call every operation, a `viewer` certificate every GET, and a `hook` certificate the attachment
+    call every operation, a `viewer` certificate every GET, a `provisioner` certificate also those
+    under /v1/disks, /v1/bulk, /v1/snapshots and /v1/policies, and a `hook` certificate the attachment
     and detachment of a disk on its own host, without `force`. Only the leading manager serves
     requests; the others answer 421 and change nothing, so the client tries `error.leader_url` or
     the next manager. After a 503 with the code `outcome_unknown` a change may have been applied.
@@ -110,7 +111,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}, has_saved_vm: {type: boolean, description: Keep `host` among the fenced hosts.}}}
+            schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}, has_saved_vm: {type: boolean, description: Keep `host` among the fenced hosts.}, if_attached: {type: boolean, description: "Succeed also if only other hosts have the disk, so that the request can be repeated."}}}
       responses:
         "200": {$ref: "#/components/responses/Disk"}
         default: {$ref: "#/components/responses/Error"}
@@ -236,12 +237,6 @@ paths:
           content:
             application/json:
               schema: {type: object, additionalProperties: false, required: [used_bytes], properties: {used_bytes: {type: integer}}}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/snapshots/enable:
-    post:
-      summary: Allow snapshots in this pool. It cannot be undone, and needs a finalized upgrade.
-      responses:
-        "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
   /v1/snapshots:
     get:
@@ -885,6 +880,7 @@ components:
       properties:
         name: {type: string}
         from: {type: string, description: "DISK@NAME: the disk is a clone of this snapshot."}
+        serial: {type: string, maxLength: 20, description: The serial number that a vhost-user guest reads. It has the characters of a name, and never changes.}
         size_bytes: {type: integer, description: "A multiple of 512 up to 256 TiB. Optional for a clone, and at least the snapshot's size."}
         reservation: {type: integer}
         limit: {type: integer}
@@ -913,6 +909,7 @@ components:
         size_bytes: {type: integer}
         origin: {type: string, nullable: true, description: "The snapshot of which it is a clone, or to which it was rolled back: DISK@NAME, or its `id` once it is deleted."}
         snapshot_count: {type: integer}
+        serial: {type: string, nullable: true, description: Null if the guest reads the name.}
         reservation: {type: integer}
         limit: {type: integer}
         bandwidth: {type: integer}
@@ -1185,7 +1182,7 @@ components:
       additionalProperties: false
       required: [role, name]
       properties:
-        role: {type: string, enum: [host, server, coordinator, manager, admin, viewer, hook]}
+        role: {type: string, enum: [host, server, coordinator, manager, admin, viewer, hook, provisioner]}
         name: {type: string}
     KeyOwnerPage:
       type: object
@@ -1199,7 +1196,7 @@ components:
       additionalProperties: false
       required: [role, name, minimum_generation]
       properties:
-        role: {type: string, enum: [host, server, coordinator, manager, admin, viewer, hook]}
+        role: {type: string, enum: [host, server, coordinator, manager, admin, viewer, hook, provisioner]}
         name: {type: string}
         minimum_generation: {type: integer, minimum: 1, maximum: 1000000000, description: Keys of a lower generation are refused. Keys have the generations 0 and 2 and so on; an odd minimum marks a removed node or client.}
     RevocationPage:

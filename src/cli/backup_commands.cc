@@ -1,6 +1,8 @@
 // The commands "snapshot export" and "disk import".
 #include <absl/cleanup/cleanup.h>
 
+#include <csignal>
+
 #include "backup/image_transfer.h"
 #include "cli/commands.h"
 #include "cli/rate_options.h"
@@ -58,6 +60,7 @@ void check_snapshot_id(ApiClient& client, const std::string& name, const std::st
 
 void export_snapshot(const Arguments& arguments) {
   install_interruption_handlers();
+  std::signal(SIGXFSZ, SIG_IGN);
   ApiClient client(arguments);
   const std::string path = "/v1/snapshots/" + arguments.get_snapshot_name();
   const std::string& host = arguments.get_name("--host");
@@ -103,8 +106,11 @@ void import_disk(const Arguments& arguments) {
     backup::check_image_chain(chain);
   }
   const std::string path = "/v1/disks/" + arguments.get_name();
-  send_with_rates(arguments, "POST", "/v1/disks",
-                  {{"name", arguments.get_name()}, {"size_bytes", chain.front().size_bytes}});
+  Document body{{"name", arguments.get_name()}, {"size_bytes", chain.front().size_bytes}};
+  if (arguments.contains("--serial")) {
+    body["serial"] = arguments.get_string("--serial");
+  }
+  send_with_rates(arguments, "POST", "/v1/disks", body);
   absl::Cleanup purge = [&] {
     send_or_warn(client, "POST", path + "/detach", {{"force", true}});
     send_or_warn(client, "DELETE", path, {{"purge", true}});
@@ -137,6 +143,7 @@ Command create_import_command() {
                kLocalHostOption,
                {"--format", "qcow2 (default) or raw"},
                {"--trust-chain", "Accept backing files that were merged or rebased", kFlag},
+               kSerialOption,
                kPolicyOption}),
           import_disk};
 }

@@ -30,6 +30,9 @@ void create_disk(const Arguments& arguments) {
   if (arguments.contains("--from")) {
     body["from"] = arguments.get_snapshot_name("--from");
   }
+  if (arguments.contains("--serial")) {
+    body["serial"] = arguments.get_string("--serial");
+  }
   if (arguments.contains("--size") || !arguments.contains("--from")) {
     body["size_bytes"] = arguments.get_size("--size", kSectorBytes, kMaxDiskBytes);
   }
@@ -80,6 +83,9 @@ void detach_disk(const Arguments& arguments) {
   }
   if (arguments.contains("--force")) {
     body["force"] = true;
+  }
+  if (arguments.contains("--if-attached")) {
+    body["if_attached"] = true;
   }
   send_disk_action(arguments, "detach", body);
 }
@@ -157,6 +163,7 @@ Command create_disk_command() {
                                                {"POLICY", "policy"}});
   Columns details = columns;
   details.insert(details.end(), {{"USED", "used_bytes", format_bytes},
+                                 {"SERIAL", "serial"},
                                  {"ORIGIN", "origin"},
                                  {"SNAPSHOTS", "snapshot_count"},
                                  {"STANDBY HOST", "standby_host"},
@@ -172,6 +179,7 @@ Command create_disk_command() {
                {kNameParameter,
                 {"--size", "Size, such as 100G; a clone has at least its snapshot's"},
                 {"--from", "The snapshot to clone, as DISK@NAME"},
+                kSerialOption,
                 kPolicyOption}),
            create_disk},
           {"set-policy", "Change the rates; omitted ones keep their values",
@@ -193,6 +201,7 @@ Command create_disk_command() {
            "End a disk's exports",
            {kNameParameter,
             {"--host", "End this host's export only, after a live migration"},
+            {"--if-attached", "Succeed also if only other hosts than --host have the disk", kFlag},
             {"--force", "Proceed although a client is connected; its I/O then waits", kFlag}},
            detach_disk},
           {"resize", "Grow a disk", {kNameParameter, kSizeOption}, resize_disk},

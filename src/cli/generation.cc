@@ -141,7 +141,8 @@ void check_removals_known(std::vector<KeyOwner> removed, const std::vector<KeyOw
 }
 
 bool is_client(const KeyOwner& owner) {
-  return owner.role == get_role_name(Role::kAdmin) || owner.role == get_role_name(Role::kViewer);
+  return owner.role == get_role_name(Role::kAdmin) || owner.role == get_role_name(Role::kViewer) ||
+         owner.role == get_role_name(Role::kProvisioner);
 }
 
 /// A client may never connect before its deletion, and an older copy of the authority's directory

@@ -6,6 +6,8 @@
 namespace flowdisk {
 
 inline const Parameter kPolicyOption{"--policy", "A named policy instead of the rate options"};
+inline const Parameter kSerialOption{
+    "--serial", "The guest's serial number, of up to 20 characters; default: NAME"};
 inline const Parameter kOvercommitFlag{"--allow-overcommit",
                                        "Accept reservations past 90% of the measured capacity",
                                        Parameter::Kind::kFlag};

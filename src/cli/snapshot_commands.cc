@@ -13,10 +13,6 @@ std::string get_snapshot_path(const Arguments& arguments) {
   return "/v1/snapshots/" + arguments.get_snapshot_name();
 }
 
-void enable_snapshots(const Arguments& arguments) {
-  ApiClient(arguments).send_request("POST", "/v1/snapshots/enable");
-}
-
 void create_snapshots(const Arguments& arguments) {
   print_warning(ApiClient(arguments).send_request(
       "POST", "/v1/snapshots", {{"snapshots", arguments.get_strings(kSnapshotParameter.name)}}));
@@ -73,7 +69,6 @@ Command create_snapshot_command() {
   return {.name = "snapshot",
           .description = "Manage snapshots and backups",
           .subcommands = {
-              {"enable", "Allow snapshots in this pool, for good", {}, enable_snapshots},
               {"create",
                "Take snapshots; the disks of one host share an instant",
                {{kSnapshotParameter.name, "One for each disk", kList}},

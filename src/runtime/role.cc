@@ -7,8 +7,8 @@ namespace flowdisk {
 namespace {
 
 /// Indexed by `Role`.
-constexpr std::array<std::string_view, 8> kRoleNames = {"local",   "host",  "server", "coordinator",
-                                                        "manager", "admin", "viewer", "hook"};
+constexpr std::array<std::string_view, 9> kRoleNames = {
+    "local", "host", "server", "coordinator", "manager", "admin", "viewer", "hook", "provisioner"};
 
 }  // namespace
 

@@ -17,9 +17,11 @@ enum class Role : uint8_t {
   kViewer,
   /// The hypervisor hook of the host with the same name.
   kHook,
+  /// A cloud's volume service.
+  kProvisioner,
 };
 
-/// Returns "local", "host", "server", "coordinator", "manager", "admin", "viewer" or "hook".
+/// Returns the enumerator's name in lower case, such as "host".
 std::string_view get_role_name(Role role);
 /// The inverse of `get_role_name`. No certificate has the role "local".
 std::optional<Role> parse_certificate_role(std::string_view name);

@@ -32,6 +32,8 @@ Result<> Export::listen(Ipc& ipc, const std::string& socket_path) {
   return {};
 }
 
+void Export::set_serial(std::string serial) { context_->serial = std::move(serial); }
+
 void Export::set_size(uint64_t size_bytes) {
   context_->disk_bytes = size_bytes;
   for (const auto& client : clients_) {

@@ -31,6 +31,8 @@ class Export {
 
   Result<> listen(Ipc& ipc, const std::string& socket_path);
   bool is_listening() const { return listener_ != nullptr; }
+  /// An empty `serial` selects the disk's name.
+  void set_serial(std::string serial);
   /// Running guests get an interrupt.
   void set_size(uint64_t size_bytes);
   /// Per second; 0 means none. A connection then takes only one second of requests from its rings,

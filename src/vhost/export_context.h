@@ -26,6 +26,7 @@ struct ExportContext {
   EventLoop& loop;
   frontend::ClientRegistry& registry;
   const std::string disk_name;
+  std::string serial;
   uint64_t disk_bytes = 0;
   /// 0 means none.
   uint64_t limit_units = 0;

@@ -160,6 +160,12 @@ class Cluster:
     def load_cluster_file(self):
         return tomllib.loads((self.directory / "cluster.toml").read_text())
 
+    def add_client(self, name, role):
+        """Creates the directory clients/NAME."""
+        path = self.directory / "cluster.toml"
+        path.write_text(f'{path.read_text()}\n[[clients]]\nname = "{name}"\nrole = "{role}"\n')
+        self.run("config", "generate", path, output=self.directory)
+
     def get_state_directory(self, node):
         """A server's store is the file "device" in this directory."""
         return self.directory / "state" / node

@@ -90,7 +90,6 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
         assert handle.get_size() == 2 << 20
     call("post", "/v1/disks", body={"name": "deleted", "size_bytes": 1 << 20})
     call("delete", "/v1/disks/{name}", "deleted")
-    call("post", "/v1/snapshots/enable")
     call("post", "/v1/snapshots", body={"snapshots": ["a@old"]})
     call("post", "/v1/snapshots", body={"snapshots": ["a@new", "b@new"]})
     call("post", "/v1/disks", body={"name": "clone", "from": "a@old"})

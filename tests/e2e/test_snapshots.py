@@ -1,5 +1,6 @@
 """Snapshots, clones and backups through the command line, NBD clients and QEMU's tools."""
 
+import contextlib
 import json
 import os
 import pty
@@ -11,6 +12,12 @@ from pathlib import Path
 
 import nbd
 import pytest
+from console_guest import (
+    ConsoleGuest,
+    build_boot_image,
+    build_console_initramfs,
+    list_vhost_user_options,
+)
 from database_backup import DatabaseBackup
 from local_cluster import REPOSITORY, connect_nbd, run_program, wait_until
 from test_vms import directory  # noqa: F401
@@ -20,7 +27,6 @@ KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 
 @pytest.fixture(scope="module")
 def cluster(shared_cluster):
-    shared_cluster.run("snapshot", "enable")
     return shared_cluster
 
 
@@ -185,8 +191,6 @@ def test_clones_and_rollbacks_survive_a_restart_of_the_pool(start_cluster):
     with connect_nbd(cluster.create_attached_disk("image")) as disk:
         disk.pwrite(data, 0)
     cluster.run("disk", "detach", "image")
-    expect_error(cluster, "flowdisk snapshot enable", "snapshot", "create", "image@gold")
-    cluster.run("snapshot", "enable")
     cluster.run("snapshot", "create", "image@gold")
     cluster.run("disk", "create", "clone", "--from", "image@gold", size="2G")
     assert cluster.run_json("disk", "show", "clone")["origin"] == "image@gold"
@@ -237,7 +241,6 @@ def test_export_continues_across_a_crash_of_its_agent_and_leaves_no_file_there(
     start_cluster, tmp_path
 ):
     cluster = start_cluster(servers=3, managers=1, etcd=1)
-    cluster.run("snapshot", "enable")
     uri = cluster.create_attached_disk("vm")
     write_random_data(uri, [(0, 8 * MIB)])
     cluster.run("snapshot", "create", "vm@a")
@@ -288,7 +291,6 @@ def test_database_restores_from_backups_across_a_server_crash(
     start_cluster, directory  # noqa: F811
 ):
     cluster = start_cluster(managers=1, etcd=1)
-    cluster.run("snapshot", "enable")
     backup = DatabaseBackup(cluster, directory)
     with backup.start_guest("vm", ["db"], "host-0") as guest:
         backup.start_transactions(guest)
@@ -298,3 +300,32 @@ def test_database_restores_from_backups_across_a_server_crash(
         backup.take_snapshot(guest, "incremental")
         backup.export_snapshot("incremental", base="full")
     backup.verify_restores()
+
+
+def test_clones_of_a_golden_image_use_no_space_and_boot(cluster, directory):  # noqa: F811
+    image = build_boot_image(directory, build_console_initramfs(directory))
+    cluster.run("disk", "import", "golden", image, host="host-0", format="raw")
+    cluster.run("snapshot", "create", "golden@1")
+    names = [f"golden-{index}" for index in range(500)]
+    disks = [{"name": name, "from": "golden@1"} for name in names]
+    assert cluster.send_request("POST", "/v1/bulk/create", {"disks": disks})[0] == 201
+    cluster.run("disk", "delete", "golden", purge=True)
+    with contextlib.ExitStack() as stack:
+        guests = {}
+        for name, host in [(names[0], "host-0"), (names[-1], "host-1")]:
+            options = list_vhost_user_options(
+                cluster.attach_disk(name, host, protocol="vhost-user")
+            )
+            guests[name] = stack.enter_context(ConsoleGuest(directory / name, None, *options))
+        for name, guest in guests.items():
+            guest.run_command(f"echo {name} | dd of=/dev/vda conv=sync oflag=direct status=none")
+        for name, guest in guests.items():
+            assert (
+                guest.run_command("dd if=/dev/vda count=1 iflag=direct status=none | head -n 1")
+                == name
+            )
+            assert cluster.run_json("disk", "show", name)["used_bytes"] == 512
+    assert cluster.run_json("disk", "show", names[1])["used_bytes"] == 0
+    run_program(
+        "qemu-img", "compare", "-f", "raw", "-F", "raw", image, cluster.attach_disk(names[1])
+    )

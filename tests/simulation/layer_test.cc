@@ -145,8 +145,15 @@ TEST_F(Layers, DeletionReachesAServerThatWasAwayAndFollowsLaterWrites) {
   EXPECT_EQ(count_stored_blocks(1), 32 + 2 + 8);
 
   const size_t sector_count = list_stored_sectors(cluster.get_server(0).device).size();
+  const auto& counters = cluster.get_server(0).device.get_counters();
+  const uint64_t start_bytes = counters.written_bytes;
   delete_snapshot(first);
   EXPECT_EQ(count_stored_blocks(0), 32);
+  const uint64_t end_bytes = counters.written_bytes;
+  cluster.run_for(3s);
+  const uint64_t idle_bytes = counters.written_bytes - end_bytes;
+  // One commit each for the label, the erasures and the catch-up cursor, with their sync marks.
+  EXPECT_LE(end_bytes - start_bytes - idle_bytes, 3 * 16 * kKiB);
   // The 22 blocks that the disk keeps in layer 0 have not moved.
   EXPECT_EQ(list_stored_sectors(cluster.get_server(0).device).size(), sector_count);
   ASSERT_TRUE(disk.write_range({16 * kUnitBytes, 4 * kUnitBytes}));
@@ -513,6 +520,57 @@ TEST_F(LayerAccess, ReaderHasOneSnapshotUntilItsDeletionAndCannotWrite) {
   delete_snapshot(first);
   EXPECT_EQ(send_request(kReader, Operation::kRead, 0), IoStatus::kFenced);
   EXPECT_EQ(open_session(kReader, view, token), pb::OpenReply::FENCED);
+}
+
+/// A second table on a server's store. A start skips the revocations up to the saved sequence.
+class SavedLayerState : public testing::Test {
+ protected:
+  static constexpr DiskId kDisk = 7;
+
+  void release_first_layer() {
+    pb::Revocation revocation;
+    revocation.set_disk(kDisk);
+    revocation.mutable_layers()->set_sealed_layer(1);
+    release_layers(*revocation.mutable_layers(), 0, 0);
+    table.add_revocation(revocation);
+  }
+
+  /// Returns true if the saved sequence has advanced.
+  bool save_revocations() {
+    const uint64_t sequence = table.get_saved_sequence();
+    table.save_revocations(sequence + (1 << 20));
+    return table.get_saved_sequence() > sequence;
+  }
+
+  SimCluster cluster;
+  BlockStore& store = *const_cast<BlockStore*>(cluster.get_server(0).get_role().get_store());
+  SessionHistory history{store};
+  RevocationTable table{store, history};
+};
+
+TEST_F(SavedLayerState, SequenceWaitsForTheLabelOfADiskWithoutAFence) {
+  release_first_layer();
+  EXPECT_FALSE(save_revocations());
+  history.raise_fence(kDisk, {.attach_epoch = 1});
+  EXPECT_TRUE(save_revocations());
+  EXPECT_TRUE(is_released(LayerRegistry(store).get_table(kDisk), 0));
+}
+
+TEST_F(SavedLayerState, OversizedLabelKeepsTheTopLayerAndHoldsTheSequenceBack) {
+  history.raise_fence(kDisk, {.attach_epoch = 1});
+  history.get_layers().raise_top_layer(kDisk, 1);
+  pb::LayerState state;
+  while (state.ByteSizeLong() <= kMaxDiskLabelBytes) {
+    pb::RevokedReader& reader = *state.add_revoked_readers();
+    reader.set_reader(kDisk + state.revoked_readers_size());
+    reader.set_minimum_attach_epoch(2);
+  }
+  history.get_layers().merge_unsaved_state(kDisk, state);
+  EXPECT_FALSE(save_revocations());
+  EXPECT_EQ(LayerRegistry(store).get_state(kDisk).top_layer(), 1);
+  // The readers' revocations end with their layer.
+  release_first_layer();
+  EXPECT_TRUE(save_revocations());
 }
 
 }  // namespace

@@ -3,6 +3,8 @@
 
 #include "manager/catalog/catalog_keys.h"
 #include "manager/catalog/event_log.h"
+#include "placement/map_transitions.h"
+#include "placement/pool_version.h"
 #include "protocol/layer_table.h"
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/metadata_backup.h"
@@ -153,6 +155,22 @@ TEST_F(SnapshotFamily, UsedBytesCoverTheSnapshotsAndExcludeTheOrigin) {
   EXPECT_EQ(count_blocks("vm"), 7);
 }
 
+TEST_F(SnapshotFamily, SerialSurvivesARollbackAndADeletionAndIsNotInherited) {
+  pool.send_request("POST", "disks", {{"name", "a"}, {"from", "vm@a"}, {"serial", "volume-1"}});
+  pool.take_snapshot("a@s");
+  pool.send_request("POST", "snapshots/a@s/rollback");
+  pool.send_request("DELETE", "disks/a");
+  pool.send_request("POST", "deleted-disks/a/recover");
+  EXPECT_EQ(pool.get_json("disks/a").at("serial"), "volume-1");
+  pool.create_clone("b", "a@s");
+  EXPECT_EQ(pool.get_json("disks/b").at("serial"), nullptr);
+  for (const std::string& serial : {std::string(21, 'x'), std::string("a b"), std::string()}) {
+    EXPECT_THAT(
+        pool.get_refusal("POST", "disks", {{"name", "c"}, {"from", "vm@a"}, {"serial", serial}}),
+        HasSubstr("serial must"));
+  }
+}
+
 TEST_F(SnapshotFamily, HookCannotAttachAClone) {
   pool.create_clone("unused", "vm@a");
   std::optional<ApiResponse> response;
@@ -190,7 +208,7 @@ TEST_F(SnapshotFamily, NightlyBackupsLeaveNoRecord) {
   run_night(0);
   const std::vector<size_t> sizes = measure_records(pool);
   const uint64_t block_count = pool.count_stored_blocks();
-  for (int night = 1; night < 30; ++night) {
+  for (int night = 1; night < 365; ++night) {
     run_night(night);
   }
   EXPECT_EQ(measure_records(pool), sizes);
@@ -261,11 +279,21 @@ TEST(SlowSnapshotEvents, DisplaceNoOtherChange) {
   EXPECT_EQ(pool.list_values("events?type=disk_created&limit=5000", "disk").size(), kDiskCount);
 }
 
-TEST(SnapshotSetting, IsOffByDefault) {
-  SimCluster cluster;
-  cluster.add_disk({.name = "vm"});
-  EXPECT_THAT(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"vm@a"}}}).body.dump(),
-              HasSubstr("flowdisk snapshot enable"));
+TEST(SnapshotsAndSerials, NeedAFinalizedUpgrade) {
+  SnapshotPool pool;
+  pool.create_disk("vm", "a");
+  pb::ClusterMap map = advance_epoch(pool.get_map());
+  map.set_pool_version(kThirdPoolVersion);
+  ASSERT_TRUE(pool.get_metadata().commit_now(
+      {.mutations = {{std::string(kMapKey), map.SerializeAsString()}}}));
+  pool.run_for(2s);
+  EXPECT_THAT(pool.get_refusal("POST", "snapshots", {{"snapshots", {"vm@a"}}}),
+              HasSubstr("upgrade finalize"));
+  EXPECT_THAT(
+      pool.get_refusal("POST", "disks", {{"name", "x"}, {"size_bytes", kMiB}, {"serial", "x"}}),
+      HasSubstr("upgrade finalize"));
+  pool.send_request("POST", "upgrade/finalize");
+  pool.take_snapshot("vm@a");
 }
 
 /// Two deleted disks each hold a third of the pool, and a new disk fills the rest.

@@ -41,9 +41,7 @@ class SnapshotPool : public SimCluster {
   using Json = nlohmann::json;
 
   explicit SnapshotPool(ClusterOptions options = {.manager_count = 2})
-      : SimCluster(std::move(options)) {
-    send_request("POST", "snapshots/enable");
-  }
+      : SimCluster(std::move(options)) {}
 
   /// These expect a success. `target` follows "/v1/".
   Json get_json(const std::string& target) { return send_request("GET", target); }

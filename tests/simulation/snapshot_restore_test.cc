@@ -1,4 +1,5 @@
 // Snapshots and clones after the restore of an older metadata backup.
+#include "manager/catalog/migration_record.h"
 #include "sim/cluster/metadata_backup.h"
 #include "simulation/snapshot_pool.h"
 
@@ -60,7 +61,7 @@ TEST_P(SnapshotRestore, RepeatsLaterSnapshotsAndDeletions) {
 }
 
 TEST_P(SnapshotRestore, LaterClonesKeepTheirAncestors) {
-  pool.create_clone("attached", "vm@b");
+  pool.send_request("POST", "disks", {{"name", "attached"}, {"from", "vm@b"}, {"serial", "s1"}});
   CharacterClient client(pool, pool.attach_export("attached"));
   client.write_text("...t");
   pool.create_clone("detached", "vm@a");
@@ -74,6 +75,7 @@ TEST_P(SnapshotRestore, LaterClonesKeepTheirAncestors) {
                     {{"name", "detached"}, {"size_bytes", kMiB}});
   pool.run_for(3s);
   EXPECT_EQ(pool.read_text("detached") + client.read_text(), "aaadbbat");
+  EXPECT_EQ(pool.get_json("disks/attached").at("serial"), "s1");
 }
 
 TEST_P(SnapshotRestore, LaterRollbackLeavesNoOlderDataUnderTheName) {
@@ -190,6 +192,22 @@ TEST_P(SnapshotRestore, ReadersOfTheBackupContinueAndLaterOnesEnd) {
   EXPECT_THAT(pool.list_values("flows", "name"), ElementsAre("vm@a@host-0"));
   EXPECT_FALSE(pool.get_host(1).get_role().is_exporting("vm@b"));
   EXPECT_THAT(pool.list_values("orphans", "id"), IsEmpty());
+}
+
+// A standby host has no attachment token, which covers the ancestors on the owner.
+TEST(SnapshotRestoreInventory, StandbyHostCannotClaimOtherAncestors) {
+  pb::DiskRecord disk;
+  disk.set_id(1);
+  disk.set_host("host-0");
+  disk.set_standby_host("host-1");
+  disk.mutable_view()->add_ancestors()->set_disk(2);
+  pb::Attachment attachment;
+  attachment.set_disk(disk.id());
+  *attachment.mutable_view() = disk.view();
+  sign_migration_record("secret", disk, attachment);
+  EXPECT_TRUE(verify_migration_record("secret", attachment, "host-1").has_value());
+  attachment.mutable_view()->mutable_ancestors(0)->set_disk(3);
+  EXPECT_FALSE(verify_migration_record("secret", attachment, "host-1").has_value());
 }
 
 }  // namespace

@@ -16,7 +16,6 @@ using testing::HasSubstr;
 class SealOfAnUnreadableWriteInDoubt : public testing::TestWithParam<bool> {
  protected:
   SealOfAnUnreadableWriteInDoubt() {
-    call_api_checked(cluster, "POST", "/v1/snapshots/enable");
     cluster.run_for(1s);
     cluster.leave_write_in_doubt(0);
     cluster.get_server(1).frame_filter = nullptr;
@@ -155,6 +154,36 @@ TEST_P(SealAndRollback, SealAfterTheRollbackWaitsForTheReplay) {
   pool.get_network().reset_connections({});
   pool.take_snapshot("vm@b");
   pool.get_host(0).crash(CrashKind::kPowerLoss);
+  expect_wait_for_partner();
+}
+
+// The position that the second round has recorded precedes the replay's lost markers.
+TEST_P(SealAndRollback, SealRepeatsItsSecondRoundAfterAReplay) {
+  detach_if_selected();
+  for (ServerNode* server : pool.get_servers()) {
+    SingleGroupCluster::delay_messages(*server, [](const Message& message) {
+      return message.client.open_request().sealed_layer() > 1;
+    });
+  }
+  const auto response = pool.start_request("snapshots", {{"snapshots", {"vm@b"}}});
+  pool.run_for(20ms);
+  crash_servers();
+  SingleGroupCluster::delay_messages(pool.get_server(1), [](const Message& message) {
+    return message.client.open_request().has_replay();
+  });
+  pool.get_server(2).frame_filter = nullptr;
+  pool.get_server(3).frame_filter = nullptr;
+  start_from_image_without_partner();
+  ASSERT_FALSE(response->has_value());
+  image = pool.get_server(1).device.get_durable_image();
+  pool.get_server(0).frame_filter = nullptr;
+  pool.get_server(1).frame_filter = nullptr;
+  pool.get_network().reset_connections({});
+  ASSERT_TRUE(pool.get_simulation().run_until([&] { return response->has_value(); }, 20s));
+  ASSERT_EQ((*response)->status, 201) << (*response)->body;
+  crash_servers();
+  pool.get_host(0).crash(CrashKind::kPowerLoss);
+  start_from_image_without_partner();
   expect_wait_for_partner();
 }
 

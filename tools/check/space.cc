@@ -4,7 +4,7 @@
 
 namespace flowdisk::check {
 
-bool is_overwrite(const DiskRecord& disk, const Request& request) {
+bool is_overwrite(const DiskRecord& disk, const Request& request, Duration freeze_time) {
   struct SectorHistory {
     Duration write_issued = Duration::min();
     Duration zero_completed = Duration::min();
@@ -26,8 +26,8 @@ bool is_overwrite(const DiskRecord& disk, const Request& request) {
       }
     }
   }
-  return std::ranges::all_of(sectors, [](const SectorHistory& sector) {
-    return sector.zero_completed < sector.write_issued;
+  return std::ranges::all_of(sectors, [&](const SectorHistory& sector) {
+    return std::max(sector.zero_completed, freeze_time) < sector.write_issued;
   });
 }
 

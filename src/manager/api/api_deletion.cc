@@ -103,6 +103,7 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_libvirt_domain_uuid(deleted->libvirt_domain_uuid());
   disk.set_minimum_attach_epoch(deleted->minimum_attach_epoch());
   disk.set_lineage(deleted->lineage());
+  disk.set_serial(deleted->serial());
   disk.set_has_unknown_layers(deleted->has_unknown_layers());
   if (deleted->has_view()) {
     *disk.mutable_view() = deleted->view();

@@ -28,6 +28,8 @@ struct DetachRequest {
   bool is_for_return_migration = false;
   /// A fenced VM of `host` may continue from its image, so `host` stays fenced.
   bool has_saved_vm = false;
+  /// It is no error if other hosts than `host` have the disk.
+  bool is_conditional = false;
   /// Of the request for the hosts' client reports.
   uint64_t report_request_id = 0;
   /// Runs once the detachment is committed or refused.
@@ -123,7 +125,7 @@ Result<> plan_detachment_without_export(const ApiCall& call, const DetachRequest
                                         pb::DiskRecord disk, CatalogChange& change) {
   const std::string& host = request.host;
   const bool was_fenced = remove_fenced_host(disk, host);
-  if (!was_fenced && !disk.host().empty()) {
+  if (!was_fenced && !disk.host().empty() && !request.is_conditional) {
     return make_error(ErrorCode::kConflict, "disk {} is attached to host {}, not to host {}",
                       quote_text(disk.name()), quote_text(disk.host()), quote_text(host));
   }
@@ -333,6 +335,7 @@ void detach_disk(const ApiCall& call, ReplyCallback reply) {
     return reply(std::unexpected(resolve_disk(call.state.catalog, call.name).error()));
   }
   request.has_saved_vm = fields.read_flag("has_saved_vm");
+  request.is_conditional = fields.read_flag("if_attached");
   fields.add_result(authorize_host(call, request.host, request.is_forced));
   if (const Result<> valid = fields.finish(); !valid) {
     return reply(std::unexpected(valid.error()));

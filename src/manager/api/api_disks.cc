@@ -34,6 +34,7 @@ Json describe_disk(const LeaderState& state, const pb::DiskRecord& disk) {
   item["name"] = disk.name();
   item["id"] = format_disk_id(disk.id());
   item["size_bytes"] = disk.size_bytes();
+  item["serial"] = make_nullable(disk.serial());
   item["policy"] = make_nullable(disk.policy_name());
   item["origin"] = describe_origin(state.catalog, disk);
   item["snapshot_count"] = state.catalog.get_snapshots().count_snapshots(get_lineage(disk));

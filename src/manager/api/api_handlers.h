@@ -42,7 +42,6 @@ Json describe_origin(const Catalog& catalog, const pb::DiskRecord& disk);
 Result<Json> list_snapshots(const ApiCall& call);
 Result<Json> show_snapshot(const ApiCall& call);
 void create_snapshots(const ApiCall& call, ReplyCallback reply);
-void enable_snapshots(const ApiCall& call, ReplyCallback reply);
 void delete_snapshot(const ApiCall& call, ReplyCallback reply);
 void roll_back_disk(const ApiCall& call, ReplyCallback reply);
 

@@ -110,6 +110,15 @@ Result<> validate_name(std::string_view parameter, std::string_view name) {
   return {};
 }
 
+Result<> validate_serial(std::string_view serial) {
+  constexpr size_t kMaxSerialBytes = 20;
+  if (serial.size() > kMaxSerialBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "serial must have at most {} characters, got {}",
+                      kMaxSerialBytes, quote_text(serial));
+  }
+  return validate_name("serial", serial);
+}
+
 FieldReader::FieldReader(const Json& object) : object_(object) {
   if (!object.is_object()) {
     add_result(make_error(ErrorCode::kInvalidArgument, "expected a JSON object, got {}",

@@ -25,6 +25,8 @@ bool matches_search(std::string_view name, std::string_view search);
 
 /// Names become parts of etcd keys, socket paths and metric labels.
 Result<> validate_name(std::string_view parameter, std::string_view name);
+/// A serial number is a name that fits into virtio-blk's field.
+Result<> validate_serial(std::string_view serial);
 
 /// Reads the fields of a JSON object. After an error it returns defaults; `finish` reports it.
 class FieldReader {

@@ -18,9 +18,10 @@ struct ApiRequest {
   /// JSON, or empty.
   std::string body;
   std::map<std::string, std::string> query;
-  /// `Role::kAdmin` may call everything, `Role::kViewer` only "GET", `Role::kHook` only the
-  /// attachment to and detachment from the host `client_name`, `Role::kManager` only "/v1/manager",
-  /// and other roles nothing.
+  /// `Role::kAdmin` may call everything, `Role::kViewer` only "GET", `Role::kProvisioner` also the
+  /// operations on disks, snapshots and policies, `Role::kHook` only the attachment to and
+  /// detachment from the host `client_name`, `Role::kManager` only "/v1/manager", and other roles
+  /// nothing.
   Role role = Role::kAdmin;
   std::string client_name = "admin";
   /// Unix time in seconds at which the client's certificate expires, or 0.

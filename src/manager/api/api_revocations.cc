@@ -5,7 +5,7 @@ namespace flowdisk {
 namespace {
 
 constexpr std::string_view kRoles[] = {"host",  "server", "coordinator", "manager",
-                                       "admin", "viewer", "hook"};
+                                       "admin", "viewer", "hook",        "provisioner"};
 /// Leaves room for the generations of later keys.
 constexpr uint32_t kMaxGeneration = 1'000'000'000;
 /// Keeps the list within etcd's limit for one request.

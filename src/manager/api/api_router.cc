@@ -54,12 +54,22 @@ std::optional<std::string_view> match_path(std::string_view pattern, std::string
   return path.substr(offset, end - offset);
 }
 
+bool is_provisioning_path(std::string_view path) {
+  return std::ranges::any_of(std::array{"/v1/disks", "/v1/bulk", "/v1/snapshots", "/v1/policies"},
+                             [path](std::string_view collection) {
+                               return path.substr(0, path.find('/', collection.size())) ==
+                                      collection;
+                             });
+}
+
 Result<> authorize_request(const ApiRequest& request) {
   const bool is_hook_operation = match_path("/v1/disks/{name}/attach", request.path) ||
                                  match_path("/v1/disks/{name}/check-restore", request.path) ||
                                  match_path("/v1/disks/{name}/allow-migration", request.path) ||
                                  match_path("/v1/disks/{name}/detach", request.path);
   if (request.role == Role::kAdmin || (request.role == Role::kViewer && request.method == "GET") ||
+      (request.role == Role::kProvisioner &&
+       (request.method == "GET" || is_provisioning_path(request.path))) ||
       (request.role == Role::kHook && is_hook_operation) ||
       (request.role == Role::kManager && request.path == "/v1/manager")) {
     return {};
@@ -129,7 +139,6 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"DELETE", "/v1/deleted-disks/{name}", nullptr, purge_disk},
     {"POST", "/v1/bulk/create", nullptr, create_disks, 201},
     {"POST", "/v1/bulk/attach", nullptr, attach_disks},
-    {"POST", "/v1/snapshots/enable", nullptr, enable_snapshots},
     {"POST", "/v1/bulk/attach-snapshots", nullptr, attach_snapshots},
     {"POST", "/v1/snapshots", nullptr, create_snapshots, 201},
     {"DELETE", "/v1/snapshots/{name}", nullptr, delete_snapshot},

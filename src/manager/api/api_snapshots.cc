@@ -209,28 +209,6 @@ void create_snapshots(const ApiCall& call, ReplyCallback reply) {
   call.state.snapshots.create_snapshots(std::move(*names), call.client.name, std::move(on_done));
 }
 
-void enable_snapshots(const ApiCall& call, ReplyCallback reply) {
-  if (const Result<> valid = FieldReader(call.input).finish(); !valid) {
-    return reply(std::unexpected(valid.error()));
-  }
-  if (!call.state.upgrade.is_finalized()) {
-    return reply(
-        make_error(ErrorCode::kConflict,
-                   "snapshots need 'flowdisk upgrade finalize', because an earlier release "
-                   "cannot read their disks"));
-  }
-  if (call.state.pool.get_map().snapshots_enabled()) {
-    return reply(describe_nothing(call));
-  }
-  call.state.pool.change_map(
-      [](const pb::ClusterMap& map) -> Result<pb::ClusterMap> {
-        pb::ClusterMap next = advance_epoch(map);
-        next.set_snapshots_enabled(true);
-        return next;
-      },
-      describe_after_success(call, describe_nothing, std::move(reply)));
-}
-
 void delete_snapshot(const ApiCall& call, ReplyCallback reply) {
   commit_and_reply(call, plan_deletion, describe_nothing, std::move(reply));
 }

@@ -62,6 +62,11 @@ Result<> DiskPlanner::plan_creation(const Json& input, pb::DiskRecord disk) {
     disk.set_size_bytes(read_size(fields));
   }
   disk.set_name(fields.read_name("name"));
+  if (const std::string serial = fields.read_name("serial"); !serial.empty()) {
+    fields.add_result(validate_serial(serial));
+    fields.add_result(state_.upgrade.check_finalized("serial"));
+    disk.set_serial(serial);
+  }
   disk.set_id(is_recovery ? disk.id() : generate_disk_id(state_));
   if (state_.catalog.find_disk(disk.name()) != nullptr || !new_names_.insert(disk.name()).second) {
     fields.add_result(

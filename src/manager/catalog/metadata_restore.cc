@@ -9,6 +9,7 @@
 #include "manager/catalog/snapshot_index.h"
 #include "placement/group_reconciler.h"
 #include "placement/holdings.h"
+#include "placement/pool_version.h"
 #include "protocol/catalog.pb.h"
 #include "protocol/metadata_keys.h"
 
@@ -150,7 +151,7 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
     disk.set_is_share_estimated(!disk.policy_name().empty() && !disk.host().empty() &&
                                 disk.policy_revision() != 0);
     disk.set_restored_standby_host(disk.standby_host());
-    disk.set_has_unknown_layers(map->snapshots_enabled() && !is_reader(disk));
+    disk.set_has_unknown_layers(is_upgrade_finalized(*map) && !is_reader(disk));
     values[make_key(kDiskPrefix, disk.name())] = disk.SerializeAsString();
   }
   FLOWDISK_RETURN_IF_ERROR(restore_retired_disks(values));

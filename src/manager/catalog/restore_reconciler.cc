@@ -340,7 +340,10 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
   disk.set_id(attachment.disk());
   disk.set_name(is_name_free ? attachment.name() : fmt::format("recovered-{:016x}", disk.id()));
   disk.set_attach_epoch_floor(restore_epoch_);
-  disk.set_has_unknown_layers(pool_.get_map().snapshots_enabled());
+  disk.set_has_unknown_layers(is_upgrade_finalized(pool_.get_map()));
+  if (validate_serial(attachment.serial())) {
+    disk.set_serial(attachment.serial());
+  }
   if (!attachment.view().ancestors().empty()) {
     *disk.mutable_view() = attachment.view();
     disk.mutable_view()->DiscardUnknownFields();

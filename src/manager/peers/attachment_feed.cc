@@ -183,6 +183,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   }
   pb::Attachment& attachment = *update.add_attachments() = describe_session(disk, host);
   attachment.set_bitmap_name(disk.bitmap_name());
+  attachment.set_serial(disk.serial());
   attachment.set_size_bytes(disk.size_bytes());
   attachment.set_revision(catalog_.get_attachment_revision(disk));
   // An agent that returns to the first release serves NAME.sock, whatever the generation.

@@ -15,6 +15,16 @@ class UpgradeControl {
 
   uint32_t get_pool_version() const;
   bool is_finalized() const { return is_upgrade_finalized(pool_.get_map()); }
+  /// Fails with an error that names `feature` unless `is_finalized`.
+  Result<> check_finalized(std::string_view feature) const {
+    if (!is_finalized()) {
+      return make_error(ErrorCode::kConflict,
+                        "{} needs 'flowdisk upgrade finalize', because the previous release does "
+                        "not support it",
+                        feature);
+    }
+    return {};
+  }
   /// Keeps a higher version.
   void raise_pool_version(uint32_t version, Callback<void(Result<>)> on_done);
 

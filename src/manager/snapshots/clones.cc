@@ -22,6 +22,7 @@ pb::DiskRecord derive_successor(const Catalog& catalog, const pb::DiskRecord& di
   successor.set_id(id);
   successor.set_lineage(get_lineage(disk));
   successor.set_name(disk.name());
+  successor.set_serial(disk.serial());
   *successor.mutable_rates() = disk.rates();
   successor.set_policy_name(disk.policy_name());
   // It waits for its share of an aggregated policy, as a new disk does.

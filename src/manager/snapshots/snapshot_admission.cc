@@ -39,12 +39,7 @@ Result<> SnapshotAdmission::add_snapshot(const pb::DiskRecord& disk, const std::
 }
 
 Result<> SnapshotAdmission::check_totals() const {
-  // The setting gains snapshots, clones and backups. It is off until the seeds have mixed them with
-  // every fault; turn it on in a pool whose data has another backup (journal/snapshot-port.md).
-  if (!state_.pool.get_map().snapshots_enabled()) {
-    return make_error(ErrorCode::kConflict,
-                      "the pool has no snapshots enabled; run 'flowdisk snapshot enable'");
-  }
+  FLOWDISK_RETURN_IF_ERROR(state_.upgrade.check_finalized("a snapshot"));
   if (state_.catalog.get_snapshots().get_snapshot_count() + added_count_ > kMaxPoolSnapshotCount) {
     return make_error(ErrorCode::kConflict, "the pool has its maximum of {} snapshots",
                       kMaxPoolSnapshotCount);

@@ -53,7 +53,6 @@ def read_counters(pool: LocalPool, name: str) -> list[int]:
 
 def main(is_control: bool) -> tuple[bool, str]:
     with LocalPool(server_iops=0, hosts=2, managers=2, server_size="1G") as pool:
-        pool.run("snapshot", "enable")
         writer = CounterWriter([pool.create_attached_disk(name, "1M") for name in DISK_NAMES])
         writer.start()
         time.sleep(1)

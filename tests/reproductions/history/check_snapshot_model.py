@@ -2,7 +2,7 @@
 """Runs random operations on snapshots, clones and metadata backups, and compares every disk,
 snapshot and dirty bitmap with a model (N1, N3, N5, N6, O27).
 
-Options: --seed N, --steps N, --store-format N. --control restores no metadata and fails no server.
+Options: --seed N, --steps N. --control restores no metadata and fails no server.
 """
 
 import dataclasses
@@ -232,9 +232,7 @@ class Model:
 
 
 def main(is_control: bool) -> tuple[bool, str]:
-    settings = "pool.group_count=12", f"pool.store_format={get_option('--store-format', 1)}"
-    with LocalPool(*settings, server_iops=0, hosts=2, server_size="256M") as pool:
-        pool.run("snapshot", "enable")
+    with LocalPool("pool.group_count=12", server_iops=0, hosts=2, server_size="256M") as pool:
         model = Model(pool, random.Random(get_option("--seed", 1)))
         model.back_up_metadata()
         try:

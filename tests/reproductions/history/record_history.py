@@ -229,8 +229,6 @@ def start_pool(pool, options):
             pool.released_nodes.add(node["name"])
         pool.start_node(node["name"])
     pool.run_command("wait", "--timeout", 60, check=True)
-    if "snapshot" in options.actions and not is_released:
-        pool.run_command("snapshot", "enable", check=True)
     return shape
 
 

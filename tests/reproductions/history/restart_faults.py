@@ -209,7 +209,6 @@ def inject_version_change(
             pool.run_command("wait", "--timeout", 80, check=True)
             with injector.record_interval("finalize", []):
                 pool.run_command("upgrade", "finalize", check=True)
-                pool.run_command("snapshot", "enable", check=True)
 
 
 RESTART_FAULTS: dict[str, Callable[["FaultInjector", list[str], random.Random], None]] = {

@@ -41,10 +41,6 @@ DiskLayer parse_snapshot_id(const std::string& text) {
           static_cast<LayerId>(std::stoul(id.second, nullptr, 16))};
 }
 
-SnapshotModel::SnapshotModel(SimCluster& cluster) : cluster_(cluster) {
-  FLOWDISK_CHECK(cluster.call_api("POST", "/v1/snapshots/enable").status == 200);
-}
-
 std::vector<SimSnapshot*> SnapshotModel::take_snapshots(const std::vector<SimDisk*>& disks,
                                                         Duration timeout) {
   std::vector<SimSnapshot*> snapshots;
@@ -82,6 +78,16 @@ bool SnapshotModel::confirm_creation(SimSnapshot& snapshot, Duration timeout) {
     snapshot.completion_time = cluster_.get_simulation().get_elapsed();
   }
   return snapshot.is_created();
+}
+
+Duration SnapshotModel::get_freeze_time(const SimDisk& disk, Duration time) const {
+  Duration freeze_time = Duration::min();
+  for (const SimSnapshot& snapshot : snapshots_) {
+    if (snapshot.disk->get_name() == disk.get_name() && snapshot.issue_time <= time) {
+      freeze_time = std::max(freeze_time, snapshot.completion_time);
+    }
+  }
+  return freeze_time;
 }
 
 SimDisk* SnapshotModel::attach_snapshot(SimSnapshot& snapshot, size_t host, nlohmann::json options,

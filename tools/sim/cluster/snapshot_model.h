@@ -34,8 +34,7 @@ class SnapshotModel {
   /// Returns true if faults outside the fault model excuse wrong contents at that offset.
   using Excuse = absl::FunctionRef<bool(const SimSnapshot&, uint64_t offset)>;
 
-  /// Enables snapshots in the pool.
-  explicit SnapshotModel(SimCluster& cluster);
+  explicit SnapshotModel(SimCluster& cluster) : cluster_(cluster) {}
 
   /// Returns a snapshot of each disk, whether or not the call has succeeded.
   std::vector<SimSnapshot*> take_snapshots(const std::vector<SimDisk*>& disks,
@@ -43,6 +42,9 @@ class SnapshotModel {
   SimSnapshot& take_snapshot(SimDisk& disk) { return *take_snapshots({&disk}).front(); }
   /// Finds out whether a call without a reply has created `snapshot` by now.
   bool confirm_creation(SimSnapshot& snapshot, Duration timeout = 60s);
+  /// Returns the latest time at which a call that was issued by `time` may have frozen the top
+  /// layer of `disk`. The manager may repeat a failed attempt at any later time.
+  Duration get_freeze_time(const SimDisk& disk, Duration time) const;
   /// Returns a disk with a connected client, whose reads are checked, or null. `options` are
   /// further fields of the call.
   SimDisk* attach_snapshot(SimSnapshot& snapshot, size_t host,

@@ -1,4 +1,9 @@
 // The checks of a `SnapshotOperator` in a healed pool.
+#include <fmt/format.h>
+
+#include <ranges>
+
+#include "sim/cluster/metadata_backup.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/cluster/stored_layers.h"
 #include "sim/seeds/snapshot_operator.h"
@@ -78,6 +83,60 @@ void SnapshotOperator::check_accepted_loss(const std::vector<GroupId>& lost_grou
   cluster_.stop_workloads();
   read_every_snapshot();
   expect_no_garbage();
+}
+
+std::map<DiskLayer, std::string> SnapshotOperator::list_snapshot_names() {
+  std::map<DiskLayer, std::string> names;
+  for (const nlohmann::json& snapshot : list_items("snapshots")) {
+    names[parse_snapshot_id(snapshot.at("id"))] = snapshot.at("snapshot");
+  }
+  return names;
+}
+
+void SnapshotOperator::check_outdated_restore() {
+  const std::vector<MetadataEntry> backup = read_metadata(cluster_);
+  for (Guest& guest : guests_) {
+    guest.start_workload();
+  }
+  for (uint64_t count = random_.generate_between(1, 4); count > 0; --count) {
+    run_operations(nullptr);
+    cluster_.run_for(random_.generate_duration({0s, 1s}));
+  }
+  // A restore ends the readers that its backup lacks.
+  while (!readers_.empty() && detach_reader(readers_.begin(), kHealedTimeout)) {
+  }
+  read_every_snapshot();
+  // A deletion that only etcd has recorded is lost with it, and the servers poll every second.
+  cluster_.run_for(3s);
+  const std::map<DiskLayer, std::string> expected_names = list_snapshot_names();
+  erase_metadata(cluster_);
+  for (ServerNode* server : cluster_.get_servers()) {
+    if (server->is_running() && random_.generate_bool(0.3)) {
+      server->restart();
+    }
+  }
+  cluster_.run_for(random_.generate_duration({0s, 3s}));
+  FLOWDISK_CHECK(restore_metadata(cluster_, backup, cluster_.get_map()).has_value());
+  ++counters_[Counter::kOutdatedRestores];
+  cluster_.run_for(10s);
+  stop_workloads();
+  expect(cluster_.stop_workloads() && cluster_.wait_until_replicated(),
+         "the pool did not recover from the restore of an outdated backup");
+  std::map<DiskLayer, std::string> names;
+  const auto has_all_snapshots = [&] {
+    names = list_snapshot_names();
+    return std::ranges::includes(std::views::keys(names), std::views::keys(expected_names));
+  };
+  expect(cluster_.wait_until(has_all_snapshots, kHealedTimeout),
+         fmt::format("a restore has left the snapshots {}, expected {}",
+                     fmt::join(std::views::values(names), ", "),
+                     fmt::join(std::views::values(expected_names), ", ")));
+  for (SimSnapshot* snapshot : snapshots_) {
+    if (snapshot->is_created() && names.contains(snapshot->id)) {
+      snapshot->name = names.at(snapshot->id);
+    }
+  }
+  check_final_contents();
 }
 
 void SnapshotOperator::check_deletion() {

@@ -26,6 +26,9 @@ class SnapshotOperator {
   /// Follows `check_final_contents`. Deletes the snapshots and clones in two steps, and expects
   /// that each frees all data that nothing else reads.
   void check_deletion();
+  /// Follows `check_final_contents`. Takes a metadata backup, creates and deletes snapshots and
+  /// clones, and restores that backup. The catalog must then regain every snapshot.
+  void check_outdated_restore();
   /// Follows an accepted loss, after which only the snapshots can be checked. They may have changed
   /// once in `lost_groups`.
   void check_accepted_loss(const std::vector<GroupId>& lost_groups);
@@ -35,6 +38,7 @@ class SnapshotOperator {
   bool has_snapshot(const SimDisk& disk) const {
     return std::ranges::count(frozen_disks_, &disk) > 0;
   }
+  const SnapshotModel& get_model() const { return model_; }
 
  private:
   static constexpr Duration kHealedTimeout = 30s;
@@ -70,6 +74,7 @@ class SnapshotOperator {
   bool may_change(const SimSnapshot& snapshot) const;
   void read_every_snapshot();
   nlohmann::json list_items(const std::string& collection);
+  std::map<DiskLayer, std::string> list_snapshot_names();
   /// Returns the layers of each disk that the API's disks and snapshots read.
   std::map<DiskId, std::set<LayerId>> list_read_layers();
   void expect_no_garbage();

@@ -50,7 +50,7 @@ class LibvirtGuest(ConsoleGuest):
         )
 
     def write_text(self, name, text):
-        self.run_command(f"echo {text} | dd of=/dev/{name} conv=sync oflag=direct status=none")
+        self.run_command(f"echo {text} | dd of=/dev/{name} bs=4096 conv=sync,fsync status=none")
 
     def read_text(self, name):
         return self.run_command(f"dd if=/dev/{name} count=1 iflag=direct status=none | head -n 1")

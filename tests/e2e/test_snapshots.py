@@ -318,13 +318,13 @@ def test_clones_of_a_golden_image_use_no_space_and_boot(cluster, directory):  # 
             )
             guests[name] = stack.enter_context(ConsoleGuest(directory / name, None, *options))
         for name, guest in guests.items():
-            guest.run_command(f"echo {name} | dd of=/dev/vda conv=sync oflag=direct status=none")
+            guest.run_command(f"echo {name} | dd of=/dev/vda bs=4096 conv=sync,fsync status=none")
         for name, guest in guests.items():
             assert (
                 guest.run_command("dd if=/dev/vda count=1 iflag=direct status=none | head -n 1")
                 == name
             )
-            assert cluster.run_json("disk", "show", name)["used_bytes"] == 512
+            assert cluster.run_json("disk", "show", name)["used_bytes"] == 4096
     assert cluster.run_json("disk", "show", names[1])["used_bytes"] == 0
     run_program(
         "qemu-img", "compare", "-f", "raw", "-F", "raw", image, cluster.attach_disk(names[1])

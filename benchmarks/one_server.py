@@ -30,6 +30,8 @@ JOBS = {
     "large-read": "0 1 64 0",
     # The share of one server in scenarios/local-fleet.toml.
     "light": "7000 2 8 45",
+    # 12,500 units/s, the share of one of 96 servers in scenarios/dunvale.toml.
+    "share": "12500 2 8 62",
     # 75,000 units/s, the rate of one storage machine of the target.
     "target": "19200 2 0 50",
 }

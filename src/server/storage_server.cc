@@ -103,6 +103,9 @@ class StagedStorageServer final : public StorageServer {
   void handle_map(bool has_server_changed) {
     blank_store_link_.reset();
     device_->set_maintenance_paused(!maps_->has_joined());
+    if (is_upgrade_finalized(maps_->get_map())) {
+      device_->permit_mirrors();
+    }
     if (config_.migrates_store && maps_->has_joined() && is_upgrade_finalized(maps_->get_map())) {
       store_->permit_migration();
     }

@@ -18,6 +18,8 @@ struct RecoveredStore {
   std::vector<IndexedEntry> corrections;
   /// Null without `OpenPolicy::defers_writes`. Makes the writes that must precede the first commit.
   Callback<void(CompletionCallback)> write_repairs;
+  /// Those of the writes of `write_repairs` that may hold blocks.
+  std::vector<StoredPages> restored_pages;
 };
 
 /// Writes nothing to storage that it refuses. The recovered state is durable.

@@ -83,6 +83,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   }
 
   void set_maintenance_paused(bool is_paused) override { maintenance_.set_paused(is_paused); }
+  void permit_mirrors() override { permits_mirrors_ = true; }
 
   void set_model_speed(double speed) override {
     if (model_) {
@@ -210,6 +211,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     gate_.release_jobs();
     grant_credits();
     update_capacity(now);
+    update_mirroring(now);
     update_load(now);
     start_wake_timer(now);
   }
@@ -397,6 +399,14 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     }
   }
 
+  /// A mirror lowers the latency at the cost of the throughput, so a saturated device gets none.
+  void update_mirroring(Time now) {
+    if (scheduler_.get_queued_units() > 0 && !store_window_.has_room(false)) {
+      saturation_time_ = now;
+    }
+    store_.allow_mirrors(permits_mirrors_ && saturation_time_ <= now - kTrendTime);
+  }
+
   /// Overdue jobs count, because they get only the floor until the due reads leave this server.
   ShortDuration compute_urgent_backlog() const {
     const uint64_t units = scheduler_.get_urgent_units() + gate_.get_scheduler().get_urgent_units();
@@ -466,6 +476,9 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   ServerLoad load_{.credit_units = 512};
   Time backlog_time_ = Time::min();
   Time congestion_time_ = Time::min();
+  /// When a job last waited for `store_window_`.
+  Time saturation_time_ = Time::min();
+  bool permits_mirrors_ = false;
   bool is_awaiting_eviction_ = false;
   DeviceStatistics statistics_;
   MaintenanceRunner maintenance_;

@@ -80,6 +80,8 @@ class DeviceQueue {
   /// Changes the speed of the device model only; 1 is the configured speed.
   virtual void set_model_speed(double speed) = 0;
   virtual void set_maintenance_paused(bool is_paused) = 0;
+  /// From now on the store may mirror its commits, while the device has bandwidth to spare.
+  virtual void permit_mirrors() = 0;
 };
 
 std::unique_ptr<DeviceQueue> create_device_queue(EventLoop& loop, BlockStore& store,

@@ -13,7 +13,7 @@ import time
 from local_pool import (
     LocalPool,
     crash_after_write,
-    flip_bit,
+    damage_last_block,
     get_option,
     read_label,
     reconnect_nbd,
@@ -30,9 +30,9 @@ def main(is_control):
         locations = crash_after_write(pool, uri)
         damaged, partner = locations
         if not is_control:
-            flip_bit(pool.get_device_path(damaged), locations[damaged][1] + 100)
+            damage_last_block(pool.get_device_path(damaged), locations[damaged][1] + 100)
         if partner_fault == "corrupt":
-            flip_bit(pool.get_device_path(partner), locations[partner][1] + 3000)
+            damage_last_block(pool.get_device_path(partner), locations[partner][1] + 3000)
         else:
             pool.control("wipe", partner)
         if partner_fault == "abandon":

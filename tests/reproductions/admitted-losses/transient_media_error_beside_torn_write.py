@@ -23,6 +23,7 @@ from local_pool import (
     SetupError,
     connect_nbd,
     create_block,
+    damage_last_block,
     find_block,
     find_unsealed_commit,
     flip_bit,
@@ -70,8 +71,10 @@ def main(is_control):
         commit, offset = find_unsealed_commit(path), find_block(path, create_block("torn"))
         if not commit or not commit[0] < offset < commit[1]:
             raise SetupError(f"the write is not in an unsealed last commit of {server_a}")
-        if keeps_commit or is_old_commit:
+        if is_old_commit:
             flip_bit(path, offset + 100)
+        elif keeps_commit:
+            damage_last_block(path, offset + 100)
         else:
             tear_block(path, offset, sync_mark)
         if "--error-on-partner" in sys.argv:

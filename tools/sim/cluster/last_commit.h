@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sim/runtime/device.h"
-#include "store/format.h"
+#include "store/commit_mirror.h"
 
 namespace flowdisk::sim {
 
@@ -12,6 +12,12 @@ inline store::Superblock read_superblock(const SimDevice& device) {
                : store::decode_superblock(
                      device.read_now(store::kPageBytes, store::kPageBytes).span())
                      .value();
+}
+
+inline store::MirrorArea read_mirror_area(const SimDevice& device) {
+  const store::Superblock superblock = read_superblock(device);
+  const ByteRange area = store::get_mirror_area(superblock.geometry);
+  return {superblock, device.read_now(area.offset, area.length)};
 }
 
 /// Returns the header of the last commit or seal.
@@ -42,12 +48,19 @@ inline void patch_device(SimDevice& device, uint64_t offset, const Buffer& conte
   }
 }
 
-/// Leaves the sync mark as a power loss during the last commit does. Nobody may have been told of
-/// that commit.
-inline void rewind_sync_mark(SimDevice& device) {
-  const store::CommitHeader header = find_last_header(device);
+/// Erases the mirrors, and sets the sync mark to `sequence`.
+inline void replace_mirrors_with_mark(SimDevice& device, uint64_t sequence) {
+  const store::Superblock superblock = read_superblock(device);
+  patch_device(device, store::get_mirror_area(superblock.geometry).offset,
+               store::encode_blank_mirror_area(superblock));
   patch_device(device, store::kSyncMarkOffset,
-               store::encode_sync_mark(header.salt, header.position.sequence - 1));
+               store::encode_sync_mark(superblock.salt, sequence, /*has_mirror_area=*/true));
+}
+
+/// Leaves the sync mark and the mirrors as a power loss during the last commit does. Nobody may
+/// have been told of that commit.
+inline void rewind_sync_mark(SimDevice& device) {
+  replace_mirrors_with_mark(device, find_last_header(device).position.sequence - 1);
 }
 
 /// Makes the last commit, if it is intact and has no seal, one of a release without the sync mark.
@@ -58,6 +71,9 @@ inline void clear_sync_mark_flag(SimDevice& device) {
   const std::optional<Buffer> records = store::extract_records(header, commit.span());
   if (header.is_seal() || !records) {
     return;
+  }
+  if (read_mirror_area(device).find_covered_sequence() >= header.position.sequence) {
+    replace_mirrors_with_mark(device, header.position.sequence);
   }
   std::fill_n(records->data() + offsetof(store::RecordHeader, disk), sizeof(DiskId), std::byte{});
   const Buffer data = commit.slice(store::kPageBytes, header.data_bytes);

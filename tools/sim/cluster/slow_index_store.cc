@@ -43,6 +43,8 @@ class SlowIndexStore final : public BlockStore {
     return register_pin(store_->inspect_range(range, reader));
   }
 
+  void allow_mirrors(bool is_allowed) override { store_->allow_mirrors(is_allowed); }
+
   void permit_migration() override {
     migration_timer_.start_no_later_than(loop_.now() + options_.migration_delay);
   }

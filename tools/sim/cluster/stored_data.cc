@@ -75,6 +75,11 @@ std::vector<ByteRange> list_log_tail(const SimDevice& device) {
     FLOWDISK_CHECK(
         visit_records(records->span(), read_superblock(device).geometry, add_blocks).has_value());
   }
+  if (!read_mirror_area(device).decode_writes(last.position.sequence).empty()) {
+    ranges.push_back(
+        {get_mirror_slot(read_superblock(device).geometry, last.position.sequence).offset,
+         get_mirror_bytes(/*write_count=*/1, commit.length)});
+  }
   return ranges;
 }
 

@@ -27,7 +27,7 @@ uint64_t find_first_commit(const SimDevice& device);
 /// Makes the first page of the commit at `offset` and of its trailer unreadable, or readable again.
 void set_commit_unreadable(SimDevice& device, uint64_t offset, bool is_unreadable = true);
 /// Returns device ranges of the log's last commit or seal: its header with the first records, all
-/// of it, and then each of its blocks.
+/// of it, each of its blocks, and then the start of its mirror if it has one.
 std::vector<ByteRange> list_log_tail(const SimDevice& device);
 /// Returns the device offsets of the index nodes that have one page, in live runs or not.
 std::vector<uint64_t> list_index_nodes(const SimDevice& device);

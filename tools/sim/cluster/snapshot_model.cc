@@ -81,7 +81,9 @@ bool SnapshotModel::confirm_creation(SimSnapshot& snapshot, Duration timeout) {
 }
 
 Duration SnapshotModel::get_freeze_time(const SimDisk& disk, Duration time) const {
-  Duration freeze_time = Duration::min();
+  // The history of a clone starts with writes of the contents that it inherits.
+  const auto clone_time = clone_times_.find(disk.get_id());
+  Duration freeze_time = clone_time != clone_times_.end() ? clone_time->second : Duration::min();
   for (const SimSnapshot& snapshot : snapshots_) {
     if (snapshot.disk->get_name() == disk.get_name() && snapshot.issue_time <= time) {
       freeze_time = std::max(freeze_time, snapshot.completion_time);
@@ -138,6 +140,7 @@ SimDisk* SnapshotModel::adopt_clone(const SimSnapshot& snapshot, const ApiResult
   clone.ancestors = snapshot.disk->ancestors;
   clone.ancestors.insert(clone.ancestors.begin(), snapshot.id);
   clone.get_history().set_initial_contents(snapshot.contents, clone.get_id());
+  clone_times_[clone.get_id()] = cluster_.get_simulation().get_elapsed();
   return &clone;
 }
 

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "sim/cluster/cluster.h"
 
@@ -87,6 +88,7 @@ class SnapshotModel {
   std::list<SimSnapshot> snapshots_;
   std::list<SimDisk> readers_;
   std::vector<Mismatch> mismatches_;
+  std::map<DiskId, Duration> clone_times_;
   size_t clone_count_ = 0;
 };
 

@@ -203,6 +203,9 @@ class SeedRun {
     if (filler_ != nullptr || injector_->get_excuses().has_rollback() ||
         random_.generate_bool(0.75) ||
         !injector_->accept_loss([this] { run_snapshot_operations(); })) {
+      if (filler_ == nullptr && random_.generate_bool(0.3)) {
+        snapshots_->check_outdated_restore();
+      }
       snapshots_->check_deletion();
       return check_safety();
     }
@@ -429,8 +432,10 @@ class SeedRun {
         continue;
       }
       if (request.error_number == ENOSPC && filler_ != nullptr &&
-          (!check::is_overwrite(record, request) ||
-           (snapshots_ && snapshots_->has_snapshot(disk)))) {
+          !check::is_overwrite(
+              record, request,
+              snapshots_ ? snapshots_->get_model().get_freeze_time(disk, request.completed)
+                         : Duration::min())) {
         ++result_.counters[Counter::kNoSpaceErrors];
       } else {
         expect(false, fmt::format("{}: the request {}+{} failed with errno {} at {:.6f}",

@@ -34,10 +34,6 @@ class SnapshotOperator {
   void check_accepted_loss(const std::vector<GroupId>& lost_groups);
   std::vector<std::string> take_violations();
   void set_excuses(const FaultExcuses& excuses) { excuses_ = &excuses; }
-  /// Returns true if a snapshot may hold blocks of `disk`.
-  bool has_snapshot(const SimDisk& disk) const {
-    return std::ranges::count(frozen_disks_, &disk) > 0;
-  }
   const SnapshotModel& get_model() const { return model_; }
 
  private:
@@ -58,6 +54,10 @@ class SnapshotOperator {
     bool is_attached = false;
   };
 
+  /// Returns true if a snapshot may hold blocks of `disk`.
+  bool has_snapshot(const SimDisk& disk) const {
+    return std::ranges::count(frozen_disks_, &disk) > 0;
+  }
   void take_snapshots(FaultInjector* injector);
   void take_detached_snapshot();
   void record_snapshots(const std::vector<SimDisk*>& disks);

@@ -293,7 +293,7 @@ void parse_pool(TableReader& table, ClusterConfig& config) {
 }
 
 void parse_clients(TableReader& root, ClusterConfig& config) {
-  config.clients = {{"admin", true}, {"viewer", false}};
+  config.clients = {{"admin", Role::kAdmin}, {"viewer", Role::kViewer}};
   for (TableReader& table : root.get_tables("clients")) {
     const std::string name = table.get_string("name");
     if (const auto valid = validate_name(name); !valid) {
@@ -302,12 +302,12 @@ void parse_clients(TableReader& root, ClusterConfig& config) {
     if (std::ranges::count(config.clients, name, &ClientEntry::name) > 0) {
       table.fail("name", "another client has this name");
     }
-    const std::string role = table.get_string("role");
-    if (role != "admin" && role != "viewer") {
-      table.fail("role", R"(expected "admin" or "viewer")");
+    const std::optional<Role> role = parse_certificate_role(table.get_string("role"));
+    if (role != Role::kAdmin && role != Role::kViewer && role != Role::kProvisioner) {
+      table.fail("role", R"(expected "admin", "viewer" or "provisioner")");
     }
     table.reject_unknown_keys();
-    config.clients.push_back({name, role == "admin"});
+    config.clients.push_back({name, *role});
   }
 }
 

@@ -11,6 +11,7 @@
 #include "placement/cluster_map.h"
 #include "protocol/lease.h"
 #include "runtime/network.h"
+#include "runtime/role.h"
 #include "store/device_model_config.h"
 
 namespace flowdisk {
@@ -56,7 +57,9 @@ struct NodeEntry {
 
 struct ClientEntry {
   std::string name;
-  bool is_admin = false;
+  Role role = Role::kViewer;
+
+  bool is_admin() const { return role == Role::kAdmin; }
 };
 
 struct ClusterConfig {

@@ -398,7 +398,7 @@ void add_client_steps(const ClusterConfig& previous, const ClusterConfig& curren
   }
   for (const ClientEntry& client : current.clients) {
     if (has_new_managers || reissued_names.contains(client.name) ||
-        (client.is_admin && has_new_admin_settings)) {
+        (client.is_admin() && has_new_admin_settings)) {
       directories.push_back("clients/" + client.name);
     }
   }

@@ -15,7 +15,7 @@ KeyOwner get_key_owner(const NodeEntry& node) {
 }
 
 KeyOwner get_key_owner(const ClientEntry& client) {
-  return {client.is_admin ? "admin" : "viewer", client.name};
+  return {std::string(get_role_name(client.role)), client.name};
 }
 
 /// Adds the certificates in the directory of one node or client.
@@ -95,11 +95,11 @@ class Generator {
     const CertificateSubject subject{
         owner.role, owner.name, {}, select_generation(owner, directory)};
     issue_cluster_credentials(subject, directory);
-    if (client.is_admin) {
+    if (client.is_admin()) {
       issue_etcd_credentials(subject, directory);
     }
     record_certificates(directory, registry_);
-    write_client_file(directory / "client.toml", client.is_admin, ".");
+    write_client_file(directory / "client.toml", client.is_admin(), ".");
   }
 
   void generate_hook(const NodeEntry& host) const {

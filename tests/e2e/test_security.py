@@ -105,6 +105,28 @@ def test_viewer_can_read_but_not_change(shared_cluster, tmp_path):
     assert result.returncode == 1 and "admin" in result.stderr
 
 
+def test_provisioner_manages_disks_but_neither_the_pool_nor_etcd(start_cluster):
+    cluster = start_cluster(servers=3, managers=1, etcd=1)
+    cluster.add_client("cloud", "provisioner")
+    credentials = cluster.directory / "clients/cloud"
+    assert not (credentials / "etcd.crt").exists()
+    expect_tls_alert(cluster, "etcd", "address", create_context(credentials), "bad certificate")
+    config = credentials / "client.toml"
+    for command in [
+        "policy create gold --limit 100",
+        "disk create a --size 1G --policy gold",
+        "disk attach a --host host-0",
+        "snapshot create a@1",
+        "disk detach a",
+        "disk delete a",
+        "server list",
+    ]:
+        cluster.run(*command.split(), config=config)
+    for command in ["server drain server-0", "upgrade finalize", "disk purge a"]:
+        result = cluster.run(*command.split(), config=config, check=False)
+        assert "needs an admin certificate" in result.stderr
+
+
 def load_attachment(cluster, disk_name):
     """Returns the attachment as host-0 has stored it."""
     contents = (cluster.get_state_directory("host-0") / "host.state").read_bytes()

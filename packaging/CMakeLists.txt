@@ -4,6 +4,8 @@ install(PROGRAMS libvirt/flowdisk DESTINATION /etc/libvirt/hooks/qemu.d)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION share/doc/flowdisk)
 install(FILES ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION share/doc/flowdisk)
 install(FILES ${PROJECT_SOURCE_DIR}/src/api/openapi.yaml DESTINATION share/flowdisk)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/src/openstack DESTINATION share/flowdisk FILES_MATCHING PATTERN "*.py"
+        PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY examples prometheus DESTINATION share/flowdisk USE_SOURCE_PERMISSIONS)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION share/flowdisk USE_SOURCE_PERMISSIONS)
 

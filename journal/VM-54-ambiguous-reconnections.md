@@ -50,7 +50,7 @@ Two more seeds showed a leftover entry, which refused a new connection once afte
 My correction of it let a former writer write at seed 81,714, so that refusal stays, and the test allows it. Seed 10,073 was outside the fault model, which first named only writers' reconnections.
 The test runs 10,000 seeds for each kind of name. One run of 1,000,000 each passed.
 
-A [review](review-of-the-fault-model.md) lists what remains as the open bugs VM-59 and VM-60.
+A [review](review-of-the-fault-model.md) lists what remained as VM-59, which was [fixed later](VM-59-unidentified-clients.md), and VM-60.
 
 ## VM-57
 

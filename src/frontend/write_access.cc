@@ -114,21 +114,17 @@ std::vector<RankedConnection*> WriteAccessTable::list_candidates(
 
 std::optional<uint64_t> WriteAccessTable::find_unidentified_age(
     const RankedConnection& connection) const {
-  bool has_interrupted_writer = false;
-  bool may_continue_writer = false;
+  std::optional<uint64_t> age;
   for (const auto& [rank, entry] : interrupted_connections_) {
     if (is_unidentified(entry) && is_same_client(entry, connection) &&
         entry.write_history != WriteHistory::kNone) {
-      if (rank.age != writer_.rank.age ||
-          (rank != writer_.rank && entry.write_history == WriteHistory::kOwn)) {
+      if (rank != writer_.rank) {
         return 0;
       }
-      has_interrupted_writer = true;
-      may_continue_writer |= rank == writer_.rank;
+      age = rank.age;
     }
   }
-  return has_interrupted_writer ? std::optional(may_continue_writer ? writer_.rank.age : 0)
-                                : std::nullopt;
+  return age;
 }
 
 bool WriteAccessTable::is_peer_excluded(ConnectionRank rank) const {
@@ -242,10 +238,6 @@ bool WriteAccessTable::acquire_write_access(ConnectionRank rank) {
   const bool is_first_write = record_write(connection);
   const bool is_new_writer = rank != writer_.rank && !has_lost_access(rank);
   if (is_new_writer) {
-    if (const auto previous = interrupted_connections_.find(writer_.rank);
-        previous != interrupted_connections_.end() && is_unidentified(previous->second)) {
-      previous->second.write_history = WriteHistory::kInherited;
-    }
     writer_ = connection;
     writer_revision_ = last_serial_number_;
     writer_description_ = store_.describe_process(writer_.process);

@@ -46,8 +46,7 @@ struct ConnectionOrigin {
 /// Whether an NBD client can have writes to resend. The values are stored.
 enum class WriteHistory : uint8_t {
   kNone = 0,
-  /// The connection has sent no write, but may continue one that has. Of an unidentified client's
-  /// interrupted connection: it has written, and the next writer may have been its reconnection.
+  /// The connection has sent no write, but may continue one that has.
   kInherited = 1,
   /// It has sent a write, which may have been refused.
   kOwn = 2,
@@ -136,8 +135,7 @@ class WriteAccessTable {
   /// Returns the connections that `connection`, a new one, may continue.
   std::vector<RankedConnection*> list_candidates(const RankedConnection& connection);
   /// Returns the age of `connection`, a new one of an unidentified NBD client, if it may continue a
-  /// connection that has written. The age is 0 unless it may continue the current writer, and no
-  /// other interrupted writer than those which that one may continue.
+  /// connection that has written. The age is 0 if that may be any other than the current writer.
   std::optional<uint64_t> find_unidentified_age(const RankedConnection& connection) const;
   /// Returns the age with which `connection` outranks the later connections of its process, as far
   /// as it passes none of another process.

@@ -375,26 +375,29 @@ TEST(WriteAccess, UnidentifiedWriterThatReconnectsAfterANewClientOfItsUserHasLos
   }
 }
 
-TEST(WriteAccess, SingleUnidentifiedWriterKeepsItBesideReadersOverManyRestarts) {
+TEST(WriteAccess, UnidentifiedWriterKeepsItBesideReadersOverOneReconnectionAndManyTransfers) {
   Agent agent;
+  ASSERT_TRUE(agent.write_sector(agent.connect_nbd(kPattern)));
+  std::optional<ConnectionRank> rank;
   for (int index = 0; index < 300; ++index) {
+    agent.restart();
     agent.connect_nbd(kPattern);
-    TestClient& writer = agent.connect_nbd(kPattern);
+    TestClient& writer = agent.connect_nbd(kPattern, rank, /*has_written=*/rank.has_value());
     agent.connect_nbd(kPattern);
     ASSERT_TRUE(agent.write_sector(writer)) << index;
-    agent.restart();
+    rank = writer.get_rank();
   }
 }
 
-/// The agent has the same input as in the second round of the test above.
+/// The second connection may be another client's, and the third the first client's. The agent gets
+/// the same input from one client that reconnects twice (VM-60).
 TEST(WriteAccess, UnidentifiedWriterThatReconnectsInPlaceOfItsInterruptedSuccessorHasLostIt) {
   Agent agent;
   for (int index = 0; index < 2; ++index) {
     ASSERT_TRUE(agent.write_sector(agent.connect_nbd(kPattern)));
     agent.restart();
   }
-  sim::expect_unless_open_bug("VM-59", agent.write_sector(agent.connect_nbd(kPattern)),
-                              testing::IsFalse());
+  EXPECT_FALSE(agent.write_sector(agent.connect_nbd(kPattern)));
 }
 
 TEST(WriteAccess, WriterThatReconnectsAloneKeepsItAlthoughItsProcessHadAFormerWriter) {
@@ -433,7 +436,7 @@ TEST(WriteAccess, ConnectionAfterADroppedOneOutranksOnlyThoseOfItsProcess) {
 
 /// Random histories of NBD writers and readers that have one process name. They keep to the fault
 /// model: no new connection of a process takes the place of a pending reconnection. Under a pattern
-/// one may, but is not interrupted before that reconnection has sent a write (VM-59).
+/// one may.
 class SharedNameRunner {
  public:
   SharedNameRunner(std::string process, uint64_t seed)
@@ -457,6 +460,9 @@ class SharedNameRunner {
       // The holder has the connection until it closes it.
       const bool is_transfer = choice % 2 == 0;
       peer.is_pending |= peer.is_writer && !is_transfer;
+      if (peer.is_writer && !is_transfer && process_ == kPattern) {
+        is_ambiguous_ |= std::exchange(has_writer_reconnected_, true);
+      }
       peer.client = is_transfer ? &agent_.connect_nbd(process_, peer.held_rank,
                                                       peer.is_writer && !peer.is_pending)
                                 : &agent_.connect_nbd(process_);
@@ -479,8 +485,6 @@ class SharedNameRunner {
     bool is_writer = false;
     /// It has reconnected, and has sent no write since.
     bool is_pending = false;
-    /// A new client took the access while its reconnection was pending. It has sent no write since.
-    bool is_replaced = false;
     TestClient* client = nullptr;
     ConnectionRank held_rank;
   };
@@ -495,9 +499,7 @@ class SharedNameRunner {
     is_ambiguous_ |= is_writer && has_restarted_ && process_ == kPattern;
     peer = {.exists = true, .is_writer = is_writer, .client = &agent_.connect_nbd(process_)};
     if (is_writer && agent_.write_sector(*peer.client)) {
-      if (Peer* previous = std::exchange(writer_, &peer)) {
-        previous->is_replaced = previous->client == nullptr || previous->is_pending;
-      }
+      writer_ = &peer;
     } else if (is_writer) {
       EXPECT_TRUE(is_ambiguous_) << "a new connection was refused";
     }
@@ -505,7 +507,7 @@ class SharedNameRunner {
 
   void write_sector(Peer& peer) {
     const bool is_success = agent_.write_sector(*peer.client);
-    peer.is_pending = peer.is_replaced = false;
+    peer.is_pending = false;
     ++(is_success ? success_count : refusal_count);
     EXPECT_FALSE(is_success && writer_ != &peer) << "a former writer has written";
     is_ambiguous_ |= has_restarted_ && writer_ != &peer;
@@ -519,9 +521,6 @@ class SharedNameRunner {
   }
 
   void restart_agent() {
-    if (writer_ != nullptr && std::ranges::any_of(peers_, &Peer::is_replaced)) {
-      return;
-    }
     has_restarted_ = true;
     is_ambiguous_ |= has_former_writer();
     for (Peer& peer : peers_) {
@@ -536,10 +535,12 @@ class SharedNameRunner {
   std::mt19937_64 random_;
   Agent agent_;
   std::array<Peer, 4> peers_;
-  Peer* writer_ = nullptr;
+  const Peer* writer_ = nullptr;
   bool has_restarted_ = false;
+  bool has_writer_reconnected_ = false;
   /// Another process has written beside a client or after a restart, or a former writer has had to
-  /// reconnect. The agent may then refuse the clients of that name.
+  /// reconnect. Under a pattern: a new writer has followed a restart, or writers have reconnected
+  /// twice. The agent may then refuse the clients of that name.
   bool is_ambiguous_ = false;
 };
 

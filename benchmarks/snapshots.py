@@ -2,6 +2,7 @@
 """Measures the cost of snapshots, clones and incremental exports on a local cluster."""
 
 import argparse
+import json
 import random
 import statistics
 import sys
@@ -12,6 +13,7 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 
+import psutil
 from scenario_load import start_cluster
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/e2e"))
@@ -173,6 +175,38 @@ def measure_deletion(cluster: Cluster, api: Api) -> None:
     print_periods("deletion, until exactly its 128 MiB are free", [time_action(delete_snapshot)])
 
 
+def run_fio(uri: str, pattern: str, *options: str) -> dict[str, float]:
+    command = ["fio", "--name=disk", "--ioengine=nbd", f"--uri={uri}", f"--rw={pattern}"]
+    command += ["--bs=8k", "--iodepth=128", "--norandommap", "--output-format=json"]
+    output = run_program(*command, f"--randseed={random.getrandbits(31)}", *options).stdout
+    return dict(json.loads(output[output.index("{") :])["jobs"][0][pattern.removeprefix("rand")])
+
+
+def measure_speed(cluster: Cluster, api: Api) -> None:
+    """Both disks get the same number of writes, of which 2% lie between two snapshots of one."""
+    uris = {name: cluster.create_attached_disk(name, "256M") for name in ("plain", "layered")}
+    for name, uri in uris.items():
+        run_fio(uri, "write", "--bs=1m")
+        for index in range(100):
+            write_blocks(uri, [block * 8192 for block in random.sample(range(32768), 655)], 8192)
+            if name == "layered":
+                api.take_snapshots([f"{name}@{index}"])
+    servers = [psutil.Process(node["pid"]) for node in cluster.list_nodes("server")]
+
+    def get_cpu_seconds() -> float:
+        return sum(float(sum(server.cpu_times()[:2])) for server in servers)
+
+    for pattern in ("randread", "randwrite"):
+        figures: dict[str, list[str]] = {name: [] for name in uris}
+        for name in [*uris] * 3:
+            start_seconds = get_cpu_seconds()
+            result = run_fio(uris[name], pattern, "--time_based", "--runtime=1")
+            cpu_us = (get_cpu_seconds() - start_seconds) / result["total_ios"] * 1e6
+            figures[name].append(f"{result['iops']:,.0f} ({cpu_us:.1f})")
+        for name, values in figures.items():
+            print(f"{pattern}, {name}: IOPS (servers' CPU us) {'; '.join(values)}", flush=True)
+
+
 def measure_fleet(cluster: Cluster, api: Api, disk_count: int, host_count: int) -> None:
     names = [f"vm-{index}" for index in range(disk_count)]
     api.time_request(
@@ -192,6 +226,8 @@ def main() -> None:
     parser.add_argument("--count", type=int, default=30, help="of each single operation")
     parser.add_argument("--disks", type=int, default=12_000)
     parser.add_argument("--hosts", type=int, default=8)
+    parts = ["single", "export", "speed", "fleet"]
+    parser.add_argument("--only", nargs="+", choices=parts, default=parts)
     options = parser.parse_args()
     with (
         start_cluster(servers=4, hosts=options.hosts, server_iops=0, server_size="4G") as cluster,
@@ -199,10 +235,15 @@ def main() -> None:
     ):
         api = Api(cluster)
         print("| Operation | Runs | Median, ms | Highest, ms |\n| --- | --- | --- | --- |")
-        measure_single_operations(cluster, api, options.count)
-        measure_deletion(cluster, api)
-        measure_incremental_exports(cluster, api, Path(directory))
-        measure_fleet(cluster, api, options.disks, options.hosts)
+        if "single" in options.only:
+            measure_single_operations(cluster, api, options.count)
+            measure_deletion(cluster, api)
+        if "export" in options.only:
+            measure_incremental_exports(cluster, api, Path(directory))
+        if "speed" in options.only:
+            measure_speed(cluster, api)
+        if "fleet" in options.only:
+            measure_fleet(cluster, api, options.disks, options.hosts)
 
 
 if __name__ == "__main__":

@@ -165,6 +165,14 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     progress_timer_.start_soon();
   }
 
+  void handle_new_route(ServerId server) override {
+    for (ReplicatedSession* session : sessions_) {
+      if (Replicator* replicator = session->get_replicator()) {
+        replicator->owe_watermark(server);
+      }
+    }
+  }
+
   void handle_route_failure() override { last_failover_time_ = pool_.loop.now(); }
 
   void handle_overdue_ping(const Route& route) override { monitor_.handle_overdue_ping(route); }

@@ -36,6 +36,8 @@ class ServerLink {
     virtual void handle_policy_demands(const pb::PolicyDemands& demands) = 0;
     /// `ServerState::route` has changed.
     virtual void handle_route_change() = 0;
+    /// `send_message` uses another route from now on. Earlier messages may have been lost.
+    virtual void handle_new_route(ServerId server) = 0;
     /// Requests were outstanding on a route that failed.
     virtual void handle_route_failure() = 0;
     virtual void handle_overdue_ping(const Route& route) = 0;
@@ -123,6 +125,7 @@ class ServerLink {
   /// The calls that were sent, and then cancelled while no route was responsive. The server may
   /// still have them queued.
   std::vector<CallId> abandoned_ids_;
+  const Route* best_route_ = nullptr;
   bool has_unsent_calls_ = false;
   uint64_t transmission_count_ = 0;
   /// `transmission_count_` at the previous run of `send_audits`.

@@ -336,6 +336,40 @@ TEST_F(LayerRepair, WriteThatStaysInDoubtInASealedLayerFreesTheDataBeneath) {
   expect_intact_disk();
 }
 
+// Seed 1545003745 at 161dcc4c.
+TEST_F(LayerRepair, ReturningMemberFreesTheDataBeneathAWriteOfAnEndedSession) {
+  const SimSnapshot& snapshot = take_snapshot();
+  ASSERT_TRUE(disk->write_range(get_block(0)));
+  // It misses the watermark, and the fences carry those of three sessions only.
+  cluster.crash_and_evict(1);
+  for (const size_t host : {1, 0, 1, 0}) {
+    ASSERT_TRUE(cluster.attach_disk(*disk, host) && disk->write_range(get_block(1)));
+  }
+  for (const ServerId server : {0, 2}) {
+    SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
+      return message.peer.sync_request().scan().purpose() == pb::ScanRequest::MERGED_READ;
+    });
+  }
+  return_home_server(1);
+  delete_snapshot(snapshot);
+  expect_no_garbage();
+  expect_intact_disk();
+}
+
+// Seed 1945002336 at 2ea610eb.
+TEST_F(LayerRepair, WatermarkThatWasLostWithItsConnectionIsRepeated) {
+  delete_snapshot(take_snapshot());
+  SingleGroupCluster::delay_messages(cluster.get_server(1), [](const Message& message) {
+    return !message.client.ping().watermarks().empty();
+  });
+  ASSERT_TRUE(disk->write_range(get_block(0)));
+  cluster.run_for(1100ms);
+  cluster.get_server(1).frame_filter = nullptr;
+  cluster.get_network().reset_connections({"host-0", "server-1"});
+  cluster.run_for(5s);
+  expect_no_garbage();
+}
+
 TEST_F(LayerRepair, NewMemberFreesTheDataBeneathTheLastWrite) {
   delete_snapshot(take_snapshot());
   const auto get_stored_bytes = [&] {

@@ -92,6 +92,7 @@ class SealAndRollback : public testing::TestWithParam<bool> {
     // The seal records the positions, so the next periodic record is a whole interval away.
     pool.take_snapshot("vm@first");
     image = pool.get_server(1).device.get_durable_image();
+    partner_image = pool.get_server(0).device.get_durable_image();
     client->write_text("b");
   }
 
@@ -128,6 +129,7 @@ class SealAndRollback : public testing::TestWithParam<bool> {
   SnapshotPool pool{{.layout = {.group_count = 1}}};
   std::optional<CharacterClient> client;
   DeviceImage image;
+  DeviceImage partner_image;
 };
 
 INSTANTIATE_TEST_SUITE_P(IsAttached, SealAndRollback, testing::Bool());
@@ -168,23 +170,36 @@ TEST_P(SealAndRollback, SealRepeatsItsSecondRoundAfterAReplay) {
   const auto response = pool.start_request("snapshots", {{"snapshots", {"vm@b"}}});
   pool.run_for(20ms);
   crash_servers();
-  SingleGroupCluster::delay_messages(pool.get_server(1), [](const Message& message) {
+  // Both members lack the write, so none is evicted before the manager repeats its request.
+  pool.get_server(0).device.restore_image(partner_image);
+  pool.get_server(1).device.restore_image(image);
+  // The delivery falls between two periodic records of the position.
+  constexpr Duration kReplayDelay = 875ms;
+  Time delivery_time = Time::max();
+  const auto is_replay = [&](const Message& message) {
+    if (message.client.open_request().has_replay()) {
+      delivery_time = std::min(delivery_time, pool.get_simulation().now() + kReplayDelay);
+    }
     return message.client.open_request().has_replay();
-  });
-  pool.get_server(2).frame_filter = nullptr;
-  pool.get_server(3).frame_filter = nullptr;
-  start_from_image_without_partner();
+  };
+  for (ServerNode* server : pool.get_servers()) {
+    SingleGroupCluster::delay_messages(*server, is_replay, kReplayDelay);
+    server->start();
+  }
+  ASSERT_TRUE(pool.wait_until([&] { return delivery_time != Time::max(); }));
+  pool.run_for(delivery_time - pool.get_simulation().now() - 1us);
   ASSERT_FALSE(response->has_value());
   image = pool.get_server(1).device.get_durable_image();
-  pool.get_server(0).frame_filter = nullptr;
-  pool.get_server(1).frame_filter = nullptr;
-  pool.get_network().reset_connections({});
   ASSERT_TRUE(pool.get_simulation().run_until([&] { return response->has_value(); }, 20s));
   ASSERT_EQ((*response)->status, 201) << (*response)->body;
   crash_servers();
   pool.get_host(0).crash(CrashKind::kPowerLoss);
+  for (ServerNode* server : pool.get_servers()) {
+    server->frame_filter = nullptr;
+  }
   start_from_image_without_partner();
-  expect_wait_for_partner();
+  EXPECT_EQ(CharacterClient(pool, pool.attach_export("vm@b", "host-1")).read_block(0).substr(0, 1),
+            "");
 }
 
 TEST(SealAndResend, WriteThatTheSocketHolderRepeatsLeavesTheSnapshotAPrefix) {

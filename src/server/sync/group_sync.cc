@@ -71,7 +71,8 @@ void GroupSync::scan_page() {
       confirmed_versions_.emplace(extent.disk, extent.version);
     }
     // The source may have the same torn write, which is no evidence of what it has replaced.
-    digest += compute_extent_digest(extent) + (extent.is_torn ? 1 : 0);
+    digest +=
+        compute_extent_digest(extent) + (extent.is_torn || needs_confirmation(extent) ? 1 : 0);
     local_bytes += extent.kind == ExtentKind::kData ? extent.range.length : 0;
   }
   pb::SyncRequest request;
@@ -363,12 +364,21 @@ void GroupSync::finish(bool is_complete) {
   std::exchange(callbacks_.on_done, nullptr)(is_complete);
 }
 
+bool GroupSync::needs_confirmation(const Extent& local) const {
+  return plan_.mode == SyncMode::kAuthoritative && local.is_in_doubt &&
+         is_superseded(*fences_, local) &&
+         get_layer(local.range) >=
+             std::max(1U, context_.access.get_layers().get_table(local.disk).sealed_layer());
+}
+
 bool GroupSync::should_replace(const Extent& incoming, const Extent& local) const {
   Extent source_state = incoming;
   source_state.range = local.range;
   // A newer extent of the current session stays: its host retries it until every member has it, or
   // the next owner finds it in doubt here.
   return is_newer_extent(incoming, local) ||
+         (incoming.version == local.version && incoming.kind == local.kind &&
+          !incoming.is_in_doubt && needs_confirmation(local)) ||
          // A complete source has every acknowledged write, and the host resends any other.
          (plan_.mode == SyncMode::kAuthoritative && local.is_torn) ||
          (plan_.mode == SyncMode::kAuthoritative && local.version > incoming.version &&

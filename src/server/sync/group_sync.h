@@ -83,6 +83,9 @@ class GroupSync {
   void finish_page();
   void finish(bool is_complete);
 
+  /// Returns true if `local` would keep the released data beneath it until the disk's next session
+  /// or seal. The planner's comparison of the writes in doubt ends with the promotion.
+  bool needs_confirmation(const Extent& local) const;
   bool should_replace(const Extent& incoming, const Extent& local) const;
 
   const ServerContext context_;

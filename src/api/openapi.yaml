@@ -172,7 +172,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {name: {type: string, description: A new name.}, allow_overcommit: {type: boolean}}}
+            schema: {type: object, additionalProperties: false, properties: {name: {type: string, description: A new name.}, release_space: {type: boolean}, allow_overcommit: {type: boolean}}}
       responses:
         "201": {description: The disk., content: {application/json: {schema: {$ref: "#/components/schemas/Disk"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -237,6 +237,16 @@ paths:
           content:
             application/json:
               schema: {type: object, additionalProperties: false, required: [used_bytes], properties: {used_bytes: {type: integer}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Reserve or release the space of a disk. Answers 409 unless every server has the room, and while the disk's host is not connected.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, additionalProperties: false, required: [reserve_space], properties: {reserve_space: {type: boolean}}}
+      responses:
+        "200": {$ref: "#/components/responses/Disk"}
         default: {$ref: "#/components/responses/Error"}
   /v1/snapshots:
     get:
@@ -718,7 +728,7 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [health, problems, ready, versions, upgrade_finalized, leader, dashboard_url, managers, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, background_device_iops, utilization, iops, latency, reservation_scale, survives_server_loss, used_bytes, capacity_bytes, free_bytes, has_rebuild_space, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
+      required: [health, problems, ready, versions, upgrade_finalized, leader, dashboard_url, managers, leader_epoch, map_epoch, capacity_device_iops, capacity_iops, reserved_iops, reserved_device_iops, device_iops, background_device_iops, utilization, iops, latency, reservation_scale, survives_server_loss, used_bytes, reserved_bytes, capacity_bytes, free_bytes, has_rebuild_space, group_count, degraded_groups, unavailable_groups, moving_groups, colocated_groups, rebuild, server_count, servers_up, host_count, hosts_connected, hosts_redirected, coordinator_count, coordinators_connected, disk_count, orphan_count, longest_wait_seconds, stalled_flows, flows]
       properties:
         health: {type: string, enum: [ok, degraded, unavailable]}
         problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
@@ -749,6 +759,7 @@ components:
         survives_server_loss: {type: boolean, description: The reservations stay within 90% of the capacity without the machine that has the most capacity.}
         used_bytes: {type: integer}
         capacity_bytes: {type: integer}
+        reserved_bytes: {type: integer, description: "Kept for the unwritten sectors of the disks with reserved space, both copies counted."}
         free_bytes: {type: integer, description: "The new data that the pool still accepts, both copies counted."}
         has_rebuild_space: {type: boolean, description: Two copies of all data would fit after the loss of any one more machine or failure domain.}
         group_count: {type: integer}
@@ -882,6 +893,7 @@ components:
         from: {type: string, description: "DISK@NAME: the disk is a clone of this snapshot."}
         serial: {type: string, maxLength: 20, description: The serial number that a vhost-user guest reads. It has the characters of a name, and never changes.}
         size_bytes: {type: integer, description: "A multiple of 512 up to 256 TiB. Optional for a clone, and at least the snapshot's size."}
+        reserve_space: {type: boolean, description: "Keep room for the whole disk, so that no write gets ENOSPC."}
         reservation: {type: integer}
         limit: {type: integer}
         bandwidth: {type: integer, description: Bytes per second.}
@@ -902,12 +914,13 @@ components:
     Disk:
       type: object
       additionalProperties: false
-      required: [name, id, size_bytes, reservation, limit, bandwidth, weight, policy, policy_state, host, standby_host, attach_epoch, nbd_uri, vhost_user_socket, exports, fenced_hosts]
+      required: [name, id, size_bytes, reserve_space, reservation, limit, bandwidth, weight, policy, policy_state, host, standby_host, attach_epoch, nbd_uri, vhost_user_socket, exports, fenced_hosts]
       properties:
         name: {type: string}
         id: {type: string}
         size_bytes: {type: integer}
         origin: {type: string, nullable: true, description: "The snapshot of which it is a clone, or to which it was rolled back: DISK@NAME, or its `id` once it is deleted."}
+        reserve_space: {type: boolean}
         snapshot_count: {type: integer}
         serial: {type: string, nullable: true, description: Null if the guest reads the name.}
         reservation: {type: integer}
@@ -1064,7 +1077,7 @@ components:
     Server:
       type: object
       additionalProperties: false
-      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, latency, used_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
+      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, latency, used_bytes, reserved_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
       properties:
         name: {type: string}
         addresses: {type: array, items: {type: string}}
@@ -1082,6 +1095,7 @@ components:
         latency: {$ref: "#/components/schemas/LatencySummary"}
         used_bytes: {type: integer}
         capacity_bytes: {type: integer}
+        reserved_bytes: {type: integer, description: Kept for the unwritten sectors of the disks with reserved space.}
         corrupt_extents: {type: integer}
         repaired_extents: {type: integer}
         rebuild: {$ref: "#/components/schemas/Rebuild"}

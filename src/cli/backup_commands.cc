@@ -110,7 +110,10 @@ void import_disk(const Arguments& arguments) {
   if (arguments.contains("--serial")) {
     body["serial"] = arguments.get_string("--serial");
   }
-  send_with_rates(arguments, "POST", "/v1/disks", body);
+  if (arguments.contains("--reserve-space")) {
+    body["reserve_space"] = true;
+  }
+  send_with_rates(arguments, "POST", "/v1/disks", std::move(body));
   absl::Cleanup purge = [&] {
     send_or_warn(client, "POST", path + "/detach", {{"force", true}});
     send_or_warn(client, "DELETE", path, {{"purge", true}});
@@ -142,6 +145,7 @@ Command create_import_command() {
                {"FILE", "The image file", kRequired},
                kLocalHostOption,
                {"--format", "qcow2 (default) or raw"},
+               {"--reserve-space", "As for 'disk create'", kFlag},
                {"--trust-chain", "Accept backing files that were merged or rebased", kFlag},
                kSerialOption,
                kPolicyOption}),

@@ -36,7 +36,15 @@ void create_disk(const Arguments& arguments) {
   if (arguments.contains("--size") || !arguments.contains("--from")) {
     body["size_bytes"] = arguments.get_size("--size", kSectorBytes, kMaxDiskBytes);
   }
+  if (arguments.contains("--reserve-space")) {
+    body["reserve_space"] = true;
+  }
   send_rates(arguments, "POST", "/v1/disks", body);
+}
+
+void set_disk_space(bool is_reserved, const Arguments& arguments) {
+  ApiClient(arguments).send_request("PUT", "/v1/disks/" + arguments.get_name() + "/space",
+                                    {{"reserve_space", is_reserved}});
 }
 
 Command create_disk_show_command(const Columns& columns) {
@@ -115,6 +123,9 @@ void delete_disk(const Arguments& arguments) {
 
 void recover_disk(const Arguments& arguments) {
   Document body{{"allow_overcommit", arguments.contains("--allow-overcommit")}};
+  if (arguments.contains("--release-space")) {
+    body["release_space"] = true;
+  }
   if (arguments.contains("--as")) {
     body["name"] = arguments.get_name("--as");
   }
@@ -164,6 +175,7 @@ Command create_disk_command() {
   Columns details = columns;
   details.insert(details.end(), {{"USED", "used_bytes", format_bytes},
                                  {"SERIAL", "serial"},
+                                 {"RESERVED SPACE", "reserve_space"},
                                  {"ORIGIN", "origin"},
                                  {"SNAPSHOTS", "snapshot_count"},
                                  {"STANDBY HOST", "standby_host"},
@@ -180,6 +192,8 @@ Command create_disk_command() {
                 {"--size", "Size, such as 100G; a clone has at least its snapshot's"},
                 {"--from", "The snapshot to clone, as DISK@NAME"},
                 kSerialOption,
+                {"--reserve-space", "Keep room for the whole disk, so that no write gets ENOSPC",
+                 kFlag},
                 kPolicyOption}),
            create_disk},
           {"set-policy", "Change the rates; omitted ones keep their values",
@@ -205,13 +219,24 @@ Command create_disk_command() {
             {"--force", "Proceed although a client is connected; its I/O then waits", kFlag}},
            detach_disk},
           {"resize", "Grow a disk", {kNameParameter, kSizeOption}, resize_disk},
+          {"reserve-space",
+           "Keep room for the whole disk, so that no write gets ENOSPC",
+           {kNameParameter},
+           std::bind_front(set_disk_space, true)},
+          {"release-space",
+           "Make a disk with reserved space thin",
+           {kNameParameter},
+           std::bind_front(set_disk_space, false)},
           {"delete",
            "Delete a detached disk; it can be recovered for a day by default",
            {kNameParameter, {"--purge", "Free its space at once, for good", kFlag}},
            delete_disk},
           {"recover",
            "Bring a deleted disk back, by its name or id",
-           {kNameParameter, {"--as", "A new name"}, kOvercommitFlag},
+           {kNameParameter,
+            {"--as", "A new name"},
+            {"--release-space", "Bring it back without its reserved space", kFlag},
+            kOvercommitFlag},
            recover_disk},
           create_delete_command("purge", "Free the space of a deleted disk, by its name or id",
                                 "/v1/deleted-disks"),

@@ -132,6 +132,9 @@ std::string format_status(const Document& status) {
   text +=
       fmt::format("space     {} of {}, both copies counted", format_bytes(status.at("used_bytes")),
                   format_bytes(status.at("capacity_bytes")));
+  if (status.value("reserved_bytes", uint64_t{0}) > 0) {
+    text += fmt::format("; {} reserved", format_bytes(status.at("reserved_bytes")));
+  }
   text += fmt::format("; {} free; rebuilds after the loss of a machine: {}\n",
                       format_bytes(status.at("free_bytes")), get("has_rebuild_space"));
   text += fmt::format("groups    {}: {} degraded, {} unavailable, {} moving\n", get("group_count"),

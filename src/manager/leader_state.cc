@@ -17,8 +17,8 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
              .on_disconnected = std::bind_front(&LeaderState::handle_disconnected, this),
              .on_message = std::bind_front(&LeaderState::handle_message, this)}),
       events(loop, leadership, peers, stored.secret, std::move(stored.events)),
-      writer(loop, leadership, catalog, events),
       pool(loop, metadata, leadership, events, std::move(stored.map)),
+      writer(loop, leadership, catalog, events, space_holder),
       upgrade(loop, leadership, pool, stored.capacity.format_version() != 0),
       flows(loop, catalog, config.report_delay),
       capacity(loop, leadership, pool, catalog, flows, stored.capacity),
@@ -116,6 +116,8 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (peer.role == Role::kServer && message.has_stored_space_report()) {
     const pb::StoredSpaceReport& report = message.stored_space_report();
     space_survey.handle_report(peer.name, report.request_id(), report.byte_count());
+  } else if (peer.role == Role::kServer && message.has_space_hold_reply()) {
+    space_holder.handle_reply(peer.name, message.space_hold_reply());
   } else if (peer.role == Role::kServer && message.has_exclusive_space_report()) {
     const pb::ExclusiveSpaceReport& report = message.exclusive_space_report();
     space_survey.handle_report(peer.name, report.request_id(), report.byte_count());

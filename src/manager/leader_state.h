@@ -46,8 +46,9 @@ struct LeaderState {
   Catalog catalog;
   PeerTable peers;
   EventLog events;
-  CatalogWriter writer;
   PoolMonitor pool;
+  SpaceHolder space_holder{loop, peers, pool};
+  CatalogWriter writer;
   UpgradeControl upgrade;
   CopySeparator separator{loop, pool};
   FlowTable flows;

@@ -27,6 +27,13 @@ uint64_t Striping::count_stripes(ByteRange range) const {
                            : (range.end() - 1) / stripe_bytes_ - range.offset / stripe_bytes_ + 1;
 }
 
+uint64_t Striping::count_group_bytes(GroupId group, uint64_t size_bytes) const {
+  const uint64_t cycle_bytes = group_count_ * stripe_bytes_;
+  const uint64_t rest_bytes = size_bytes % cycle_bytes;
+  const uint64_t start = std::min(rest_bytes, get_disk_offset(group, 0));
+  return size_bytes / cycle_bytes * stripe_bytes_ + std::min(stripe_bytes_, rest_bytes - start);
+}
+
 void Striping::visit_groups(ByteRange range,
                             absl::FunctionRef<void(const Location&)> visitor) const {
   const uint64_t visit_count = std::min(count_stripes(range), group_count_);

@@ -23,6 +23,8 @@ class Striping {
   Location locate_fragment(ByteRange range) const;
   /// Visits the part of `range` in each group that has one, for a zero or block status operation.
   void visit_groups(ByteRange range, absl::FunctionRef<void(const Location&)> visitor) const;
+  /// Returns the bytes that a disk of `size_bytes` has in `group`.
+  uint64_t count_group_bytes(GroupId group, uint64_t size_bytes) const;
   uint64_t count_stripes(ByteRange range) const;
   /// Returns the disk offset of `offset` in `group`. Saturates at `kMaxDiskBytes`.
   uint64_t get_disk_offset(GroupId group, uint64_t offset) const;

@@ -13,6 +13,8 @@ inline constexpr std::string_view kSecretKey = "/flowdisk/secret";
 /// `pb::Revocation`. A disk's new revocation may delete its previous one.
 inline constexpr std::string_view kRevocationPrefix = "/flowdisk/revocations/";
 inline constexpr std::string_view kRevocationPrefixEnd = "/flowdisk/revocations0";
+/// Like `kRevocationPrefix`, with a serialized `pb::SpaceReservation` as each value.
+inline constexpr std::string_view kSpaceReservationPrefix = "/flowdisk/space-reservations/";
 /// Followed by the serial number of the cluster's authority. A serialized `pb::RevokedKeys`.
 inline constexpr std::string_view kRevokedKeysPrefix = "/flowdisk/revoked-keys/";
 /// Followed by "POOL_ID/SERVER_ID". A serialized `pb::PositionRecord`. Outside "/flowdisk/",

@@ -111,6 +111,8 @@ struct SessionOptions {
   /// own `on_exclusive`, or an earlier session under this attach epoch reached `on_exclusive`.
   /// Otherwise I/O starts `kReadLeaseWait` after the fence.
   bool is_predecessor_released = false;
+  /// Optional: returns `pb::Attachment::has_reserved_space`, which may change during the session.
+  Callback<bool()> has_reserved_space;
   /// Optional: a server knows an earlier session that the host has forgotten. This session
   /// may have moved above `counter`.
   Task on_unknown_predecessor;

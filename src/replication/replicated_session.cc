@@ -214,7 +214,7 @@ void ReplicatedSession::open_groups() {
                                   }
                                 }});
   replicator_->raise_top_layer(top_layer);
-  space_gate_.emplace(pool_, *replicator_, allocation_map_,
+  space_gate_.emplace(pool_, options_, *replicator_, allocation_map_,
                       std::bind_front(&ReplicatedSession::fail_fragment, this));
   deferred_repair_.emplace(pool_.loop, *replicator_);
   repair_.emplace(pool_, *replicator_, *deferred_repair_,

@@ -39,6 +39,10 @@ bool SpaceGate::has_credit(const Fragment& write) const {
 bool SpaceGate::try_resolve(Fragment& fragment, bool is_queried) {
   const auto [group, range] = fragment.location;
   const bool is_write = fragment.operation == Operation::kWrite;
+  if (is_write && options_.has_reserved_space && options_.has_reserved_space()) {
+    replicator_.submit(std::move(fragment));
+    return true;
+  }
   if (!is_group_full(group) || (!is_write && pool_.map->groups(group).needs_tombstones())) {
     if (is_write && !has_credit(fragment)) {
       groups_without_credit_.push_back(group);

@@ -1,7 +1,7 @@
 // Decides `ENOSPC` before a write gets its sequence. While a member of a group is full, only
 // requests that take no more space pass: overwrites of data that no snapshot holds, and zeroes over
 // data. A write cannot be refused later, so the gate also bounds the writes in flight to a server
-// with little space.
+// with little space. The writes of a disk with reserved space are exempt from both.
 #pragma once
 
 #include <deque>
@@ -14,9 +14,10 @@ namespace flowdisk {
 class SpaceGate {
  public:
   /// `on_failure` completes a fragment later, outside the call.
-  SpaceGate(const PoolView& pool, Replicator& replicator, AllocationMap& allocation_map,
-            Callback<void(Fragment, IoResult)> on_failure)
+  SpaceGate(const PoolView& pool, SessionOptions& options, Replicator& replicator,
+            AllocationMap& allocation_map, Callback<void(Fragment, IoResult)> on_failure)
       : pool_(pool),
+        options_(options),
         replicator_(replicator),
         allocation_map_(allocation_map),
         on_failure_(std::move(on_failure)) {}
@@ -38,6 +39,7 @@ class SpaceGate {
   void retry_writes();
 
   const PoolView& pool_;
+  SessionOptions& options_;
   Replicator& replicator_;
   AllocationMap& allocation_map_;
   Callback<void(Fragment, IoResult)> on_failure_;

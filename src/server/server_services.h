@@ -14,6 +14,7 @@
 #include "server/sealing/disk_sealer.h"
 #include "server/space/group_collector.h"
 #include "server/space/orphan_scanner.h"
+#include "server/space/reservation_follower.h"
 #include "server/space/space_balancer.h"
 #include "server/storage_server.h"
 
@@ -52,6 +53,7 @@ class ServerServices {
   IoService io_;
   ConnectionTable connections_;
   AddressListeners listeners_;
+  ReservationFollower reservations_;
   std::unique_ptr<ManagerLink> manager_;
   DiskSealer sealer_{context_, network_, *manager_};
   OrphanScanner orphan_scanner_{context_, *manager_};

@@ -58,6 +58,7 @@ class StagedStorageServer final : public StorageServer {
             .on_change = [this](GroupId group, DiskId disk, ByteRange range) {
               if (journal_) {
                 journal_->record_change(group, disk, range);
+                data_limit_->get_reserved_space().record_change(group, disk);
               }
             }};
   }
@@ -121,8 +122,8 @@ class StagedStorageServer final : public StorageServer {
     if (!is_measured_ || !maps_->has_map()) {
       return;
     }
-    journal_.emplace(loop_, *store_, *maps_);
     data_limit_.emplace(loop_, *store_, *maps_, config_.has_rebuild_reserve);
+    journal_.emplace(loop_, *store_, *maps_);
     services_.emplace(
         ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_, queue_delay_, load_,
                       *positions_, config_, rollbacks_, *journal_},

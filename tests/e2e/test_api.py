@@ -83,6 +83,7 @@ def test_every_operation_matches_the_description(start_cluster, tmp_path):
     call("post", "/v1/bulk/attach", body={"attachments": [{"disk": "b", "host": "host-1"}]})
     export = call("post", "/v1/disks/{name}/attach", "a", {"host": "host-0"})
     call("post", "/v1/disks/{name}/resize", "a", {"size_bytes": 2 << 20})
+    call("put", "/v1/disks/{name}/space", "a", {"reserve_space": True})
     revocation = {"role": "host", "name": "retired", "minimum_generation": 1}
     call("post", "/v1/revocations", body={"revocations": [revocation]})
     call("post", "/v1/key-owners", body={"owners": [{"role": "viewer", "name": "monitor"}]})

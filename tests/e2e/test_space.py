@@ -127,6 +127,37 @@ def test_full_pool_is_overwritten_and_rebuilt_after_a_server_loss(start_cluster)
         verify_image(handle, image)
 
 
+def test_reserved_space_holds_without_managers_and_after_the_loss_of_a_server(start_cluster):
+    cluster = start_cluster(**SMALL_CLUSTER_OPTIONS)
+    payment_bytes = 12 * MIB
+    payments_uri = cluster.create_attached_disk("payments", payment_bytes, reserve_space=True)
+    thin_uri = cluster.create_attached_disk("thin", "1G")
+    for arguments in (["create", "large", "--reserve-space"], ["resize", "payments"]):
+        refusal = cluster.run("disk", *arguments, size="1G", check=False)
+        assert refusal.returncode != 0
+        assert "cannot reserve the space of disk" in refusal.stderr
+
+    with connect_nbd(payments_uri) as payments, connect_nbd(thin_uri) as thin:
+        cluster.control("kill", "manager-0")
+        write_chunks(payments, payment_bytes)
+        payments.zero(payment_bytes, 0, nbd.CMD_FLAG_NO_HOLE)
+        thin_bytes = fill_pool(thin)
+        cluster.control("kill", "server-0")
+        for offset in range(0, payment_bytes, CHUNK_BYTES):
+            assert try_write_chunk(payments, offset)
+        verify_chunks(payments, payment_bytes)
+
+        cluster.control("start", "manager-0", "server-0")
+        cluster.wait_until_ready()
+        assert cluster.run_json("disk", "show", "payments")["reserve_space"]
+        payments.trim(payment_bytes, 0)
+        wait_until(lambda: "reserved; " in cluster.run("status", check=False).stdout, "the report")
+        cluster.run("disk", "release-space", "payments")
+        write_chunks(thin, thin_bytes + payment_bytes // 2)
+        refusal = cluster.run("disk", "reserve-space", "payments", check=False)
+        assert "has room for" in refusal.stderr
+
+
 def test_full_pool_attaches_disks_and_recovers_after_delete(small_cluster):
     with connect_nbd(small_cluster.create_attached_disk("a")) as handle:
         byte_count = fill_pool(handle)

@@ -22,6 +22,7 @@ const std::initializer_list<RequestTemplate> kTemplates = {
     {"POST", "/v1/disks/*/attach", R"({"host":"host-1","force":false,"migrate":false})"},
     {"POST", "/v1/disks/*/detach"},
     {"POST", "/v1/disks/*/resize", R"({"size_bytes":2097152})"},
+    {"PUT", "/v1/disks/*/space", R"({"reserve_space":true})"},
     {"PUT", "/v1/disks/*/policy",
      R"({"reservation":10,"limit":100,"bandwidth":1048576,"weight":1})"},
     {"DELETE", "/v1/disks/*"},

@@ -79,6 +79,7 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   FieldReader fields(call.input);
   const std::string name = fields.read_name("name");
   const bool allows_overcommit = fields.read_flag("allow_overcommit");
+  const bool releases_space = fields.read_flag("release_space");
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   const Result<pb::DiskRecord> deleted = resolve_deleted_disk(call);
   FLOWDISK_RETURN_IF_ERROR(deleted);
@@ -90,6 +91,7 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   input["name"] = name.empty() ? deleted->name() : name;
   input["size_bytes"] = deleted->size_bytes();
   input["allow_overcommit"] = allows_overcommit;
+  input["reserve_space"] = deleted->has_reserved_space() && !releases_space;
   // The disk gets its policy as a new disk does, and keeps what the servers know of it.
   pb::DiskRecord disk;
   disk.set_id(deleted->id());
@@ -98,6 +100,7 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_deletion_count(deleted->deletion_count());
   disk.set_migration_epoch(deleted->migration_epoch());
   disk.set_revocation_sequence(deleted->revocation_sequence());
+  disk.set_space_reservation_sequence(deleted->space_reservation_sequence());
   *disk.mutable_fenced_hosts() = deleted->fenced_hosts();
   disk.set_has_libvirt_domain(deleted->has_libvirt_domain());
   disk.set_libvirt_domain_uuid(deleted->libvirt_domain_uuid());

@@ -5,8 +5,7 @@
 namespace flowdisk {
 namespace {
 
-/// How long a resize waits for the disk's host, so that the caller can grow the guest next.
-constexpr Duration kResizeTimeout = 3s;
+constexpr Duration kHostTimeout = 3s;
 
 /// `host` may be empty.
 Json describe_sockets(const LeaderState& state, const pb::DiskRecord& disk,
@@ -35,6 +34,7 @@ Json describe_disk(const LeaderState& state, const pb::DiskRecord& disk) {
   item["id"] = format_disk_id(disk.id());
   item["size_bytes"] = disk.size_bytes();
   item["serial"] = make_nullable(disk.serial());
+  item["reserve_space"] = disk.has_reserved_space();
   item["policy"] = make_nullable(disk.policy_name());
   item["origin"] = describe_origin(state.catalog, disk);
   item["snapshot_count"] = state.catalog.get_snapshots().count_snapshots(get_lineage(disk));
@@ -98,6 +98,7 @@ Result<> plan_resize(const ApiCall& call, CatalogChange& change) {
                       disk.size_bytes());
   }
   disk.set_size_bytes(size);
+  change.require_space();
   change.put_disk(disk);
   change.add_event(pb::EventRecord::DISK_CHANGED, call.client.name, disk,
                    fmt::format("resized disk {} from {} to {} bytes", disk.name(),
@@ -163,14 +164,18 @@ void set_disk_policy(const ApiCall& call, ReplyCallback reply) {
   admit_and_reply(call, plan_policy_change, show_disk, std::move(reply));
 }
 
-void resize_disk(const ApiCall& call, ReplyCallback reply) {
+ReplyCallback delay_until_host_serves(const ApiCall& call, ReplyCallback reply) {
   const auto is_applied = [&call] {
     const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
     return disk == nullptr || !call.state.peers.is_connected(Role::kHost, disk->host()) ||
            call.state.feed.is_serving(*disk, disk->revision());
   };
-  commit_and_reply(call, plan_resize, show_disk,
-                   delay_reply(call, is_applied, kResizeTimeout, std::move(reply)));
+  return delay_reply(call, is_applied, kHostTimeout, std::move(reply));
+}
+
+void resize_disk(const ApiCall& call, ReplyCallback reply) {
+  // The caller can grow the guest next.
+  commit_and_reply(call, plan_resize, show_disk, delay_until_host_serves(call, std::move(reply)));
 }
 
 }  // namespace flowdisk

@@ -18,6 +18,9 @@ Result<Json> show_disk(const ApiCall& call);
 void create_disk(const ApiCall& call, ReplyCallback reply);
 void create_disks(const ApiCall& call, ReplyCallback reply);
 void set_disk_policy(const ApiCall& call, ReplyCallback reply);
+/// Returns a callback that passes a success to `reply` once the connected host of the disk
+/// `call.name` has applied its record, or after a timeout.
+ReplyCallback delay_until_host_serves(const ApiCall& call, ReplyCallback reply);
 void resize_disk(const ApiCall& call, ReplyCallback reply);
 
 // api_deletion.cc
@@ -52,6 +55,7 @@ void detach_snapshot(const ApiCall& call, ReplyCallback reply);
 
 // api_space.cc
 void show_disk_space(const ApiCall& call, ReplyCallback reply);
+void set_disk_space(const ApiCall& call, ReplyCallback reply);
 void show_snapshot_space(const ApiCall& call, ReplyCallback reply);
 
 // api_attachments.cc

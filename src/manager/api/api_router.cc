@@ -130,6 +130,7 @@ const ApiRouter::Route ApiRouter::kRoutes[] = {
     {"POST", "/v1/disks", nullptr, create_disk, 201},
     {"DELETE", "/v1/disks/{name}", nullptr, delete_disk},
     {"PUT", "/v1/disks/{name}/policy", nullptr, set_disk_policy},
+    {"PUT", "/v1/disks/{name}/space", nullptr, set_disk_space},
     {"POST", "/v1/disks/{name}/resize", nullptr, resize_disk},
     {"POST", "/v1/disks/{name}/attach", nullptr, attach_disk},
     {"POST", "/v1/disks/{name}/detach", nullptr, detach_disk},

@@ -97,6 +97,7 @@ Json describe_server(const LeaderState& state, const pb::ClusterMap& observed_ma
           {"background_device_iops", get_rate(activity.background_rate)},
           {"latency", summarize_latency(state.latencies.get_server_latency(server))},
           {"used_bytes", report.used_bytes()},
+          {"reserved_bytes", report.reserved_bytes()},
           {"capacity_bytes", report.capacity_bytes()},
           {"corrupt_extents", report.corrupt_extent_count()},
           {"repaired_extents", report.repaired_extent_count()},

@@ -1,4 +1,4 @@
-// The space of disks and snapshots, which the servers count on request.
+// The space of disks and snapshots, which the servers count on request, and reserved space.
 #include "manager/api/api_handlers.h"
 #include "manager/snapshots/clones.h"
 #include "protocol/layer_table.h"
@@ -17,7 +17,41 @@ Callback<void(Result<uint64_t>)> reply_with_field(std::string key, ReplyCallback
   };
 }
 
+Result<> plan_space_change(const ApiCall& call, CatalogChange& change) {
+  FieldReader fields(call.input);
+  fields.require_fields({"reserve_space"});
+  const bool is_reserved = fields.read_flag("reserve_space");
+  FLOWDISK_RETURN_IF_ERROR(fields.finish());
+  const auto stored = resolve_disk(call.state.catalog, call.name);
+  FLOWDISK_RETURN_IF_ERROR(stored);
+  pb::DiskRecord disk = **stored;
+  if (disk.has_reserved_space() == is_reserved) {
+    return {};
+  }
+  FLOWDISK_RETURN_IF_ERROR(call.state.upgrade.check_finalized("reserve_space"));
+  for (const std::string& host : list_export_hosts(disk)) {
+    if (!call.state.peers.is_connected(Role::kHost, host)) {
+      return make_error(ErrorCode::kConflict,
+                        "disk {} is attached to host {}, which is not connected and would not "
+                        "learn of the change",
+                        quote_text(call.name), quote_text(host));
+    }
+  }
+  disk.set_has_reserved_space(is_reserved);
+  change.require_space();
+  change.put_disk(disk);
+  change.add_event(
+      pb::EventRecord::DISK_CHANGED, call.client.name, disk,
+      fmt::format("{} the space of disk {}", is_reserved ? "reserved" : "released", disk.name()));
+  return {};
+}
+
 }  // namespace
+
+void set_disk_space(const ApiCall& call, ReplyCallback reply) {
+  commit_and_reply(call, plan_space_change, show_disk,
+                   delay_until_host_serves(call, std::move(reply)));
+}
 
 void show_disk_space(const ApiCall& call, ReplyCallback reply) {
   const auto disk = resolve_disk(call.state.catalog, call.name);

@@ -54,6 +54,7 @@ Result<Json> show_status(const ApiCall& call) {
               {"reservation_scale", status.reservation_scale},
               {"survives_server_loss", status.survives_machine_loss},
               {"used_bytes", status.space.used_bytes},
+              {"reserved_bytes", status.space.reserved_bytes},
               {"capacity_bytes", status.space.capacity_bytes},
               {"free_bytes", status.space.free_bytes},
               {"has_rebuild_space", status.space.has_rebuild_space},

@@ -67,6 +67,11 @@ Result<> DiskPlanner::plan_creation(const Json& input, pb::DiskRecord disk) {
     fields.add_result(state_.upgrade.check_finalized("serial"));
     disk.set_serial(serial);
   }
+  if (fields.read_flag("reserve_space")) {
+    fields.add_result(state_.upgrade.check_finalized("reserve_space"));
+    disk.set_has_reserved_space(true);
+    change_.require_space();
+  }
   disk.set_id(is_recovery ? disk.id() : generate_disk_id(state_));
   if (state_.catalog.find_disk(disk.name()) != nullptr || !new_names_.insert(disk.name()).second) {
     fields.add_result(
@@ -80,8 +85,9 @@ Result<> DiskPlanner::plan_creation(const Json& input, pb::DiskRecord disk) {
   change_.add_event(
       is_recovery ? pb::EventRecord::DISK_RECOVERED : pb::EventRecord::DISK_CREATED, client_name_,
       disk,
-      fmt::format("{} disk {} with {} bytes and {}{}", is_recovery ? "recovered" : "created",
-                  disk.name(), disk.size_bytes(), format_policy(disk),
+      fmt::format("{} disk {} with {} {}bytes and {}{}", is_recovery ? "recovered" : "created",
+                  disk.name(), disk.size_bytes(), disk.has_reserved_space() ? "reserved " : "",
+                  format_policy(disk),
                   input.contains("from") && disk.has_view()
                       ? ", from snapshot " + input.at("from").get<std::string>()
                       : ""));

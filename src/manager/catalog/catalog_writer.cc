@@ -27,9 +27,9 @@ uint32_t get_minimum_attach_epoch(const pb::DiskRecord& disk) {
 }  // namespace
 
 std::vector<Mutation>& CatalogChange::get_open_transaction() {
-  // The record and its revocation, the deletion of the previous key of each, and a snapshot or a
-  // successor.
-  constexpr size_t kMaxDiskMutations = 5;
+  // The record, its revocation and its space reservation, the deletion of the previous key of each,
+  // and a snapshot or a successor with its space reservation.
+  constexpr size_t kMaxDiskMutations = 8;
   if (transactions_.empty() ||
       transactions_.back().mutations.size() + kMaxDiskMutations +
               kEventMutationCount * (transactions_.back().events.size() + 1) >
@@ -61,7 +61,30 @@ void CatalogChange::add_revocation(std::vector<Mutation>& mutations, pb::DiskRec
   disk.set_minimum_attach_epoch(minimum_attach_epoch);
 }
 
-void CatalogChange::add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) const {
+void CatalogChange::add_space_reservation(std::vector<Mutation>& mutations, pb::DiskRecord& disk) {
+  if (!disk.has_reserved_space() && disk.space_reservation().size_bytes() == 0) {
+    return;
+  }
+  pb::SpaceReservation reservation = derive_space_reservation(disk);
+  std::string value = reservation.SerializeAsString();
+  if (value == disk.space_reservation().SerializeAsString()) {
+    return;
+  }
+  if (reservation.size_bytes() > 0) {
+    space_demand_.add_disk(disk);
+  }
+  if (disk.space_reservation_sequence() != 0) {
+    mutations.push_back(
+        {make_key(kSpaceReservationPrefix, disk.space_reservation_sequence()), std::nullopt});
+  }
+  disk.set_space_reservation_sequence(leadership_.allocate_revision());
+  *disk.mutable_space_reservation() = std::move(reservation);
+  mutations.push_back(
+      {make_key(kSpaceReservationPrefix, disk.space_reservation_sequence()), std::move(value)});
+}
+
+void CatalogChange::add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) {
+  add_space_reservation(mutations, disk);
   disk.set_revision(revision_);
   mutations.push_back({make_record_key(disk), disk.SerializeAsString()});
 }
@@ -112,6 +135,7 @@ void CatalogChange::delete_disk(pb::DiskRecord disk) {
   std::vector<Mutation>& mutations = get_open_transaction();
   disk.set_deletion_count(disk.deletion_count() + 1);
   add_revocation(mutations, disk, disk.attach_epoch() + 1, false);
+  add_space_reservation(mutations, disk);
   mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
   mutations.push_back(
       {make_key(kDeletedDiskPrefix, format_disk_id(disk.id())), disk.SerializeAsString()});
@@ -156,6 +180,8 @@ void CatalogChange::drop_disk(pb::DiskRecord disk) {
   std::vector<Mutation>& mutations = get_open_transaction();
   // Also for a disk without data, which a metadata restore would put in the place of its successor.
   add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
+  disk.clear_has_reserved_space();
+  add_space_reservation(mutations, disk);
   mutations.push_back({make_record_key(disk), std::nullopt});
 }
 
@@ -241,8 +267,20 @@ void CatalogWriter::advance_operations() {
       return;
     }
     operation.transactions = std::move(change.transactions_);
+    if (change.requires_space_ && !change.space_demand_.reservations.empty()) {
+      return hold_space(std::move(change.space_demand_));
+    }
   }
   commit_next_transaction();
+}
+
+void CatalogWriter::hold_space(SpaceDemand demand) {
+  is_committing_ = true;
+  operations_.front().space_hold_id =
+      space_holder_.hold_space(std::move(demand), [this](Result<> result) {
+        is_committing_ = false;
+        result ? commit_next_transaction() : finish_operation(std::move(result));
+      });
 }
 
 void CatalogWriter::commit_next_transaction() {
@@ -264,6 +302,9 @@ void CatalogWriter::commit_next_transaction() {
 }
 
 void CatalogWriter::finish_operation(Result<> result) {
+  if (const std::optional<uint64_t> hold_id = operations_.front().space_hold_id) {
+    space_holder_.release_space(*hold_id);
+  }
   auto on_done = std::move(operations_.front().on_done);
   operations_.pop_front();
   start_timer_.start_soon();

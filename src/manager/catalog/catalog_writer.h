@@ -7,6 +7,7 @@
 #include "manager/catalog/catalog.h"
 #include "manager/catalog/event_log.h"
 #include "manager/leadership.h"
+#include "manager/pool/space_holder.h"
 
 namespace flowdisk {
 
@@ -50,6 +51,8 @@ class CatalogChange {
   /// Keeps the revision, for a change that outdates no share.
   void put_policy_state(const pb::PolicyRecord& policy);
   void delete_policy(const std::string& name);
+  /// Makes the operation fail unless the servers have room for the reserved space of its disks.
+  void require_space() { requires_space_ = true; }
   /// Makes the operation wait for a commit, even if it changes nothing.
   void require_commit() { get_open_transaction(); }
   /// Follows a change, in its transaction, at most once. `action` is a predicate, such as "created
@@ -67,7 +70,9 @@ class CatalogChange {
 
   /// Returns a transaction with room for one disk's mutations and its event.
   std::vector<Mutation>& get_open_transaction();
-  void add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) const;
+  void add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk);
+  /// Replaces the disk's previous space reservation if that has changed, and notes it in `disk`.
+  void add_space_reservation(std::vector<Mutation>& mutations, pb::DiskRecord& disk);
   void add_snapshot(std::vector<Mutation>& mutations, pb::SnapshotRecord snapshot);
   /// Leaves the record's previous key in place.
   void add_retired_record(std::vector<Mutation>& mutations, pb::DiskRecord disk);
@@ -78,6 +83,8 @@ class CatalogChange {
   Leadership& leadership_;
   uint64_t revision_;
   std::deque<Transaction> transactions_;
+  SpaceDemand space_demand_;
+  bool requires_space_ = false;
 };
 
 class CatalogWriter {
@@ -85,10 +92,12 @@ class CatalogWriter {
   /// Fills the change, or fails and changes nothing.
   using Planner = Callback<Result<>(CatalogChange&)>;
 
-  CatalogWriter(EventLoop& loop, Leadership& leadership, Catalog& catalog, EventLog& events)
+  CatalogWriter(EventLoop& loop, Leadership& leadership, Catalog& catalog, EventLog& events,
+                SpaceHolder& space_holder)
       : leadership_(leadership),
         catalog_(catalog),
         events_(events),
+        space_holder_(space_holder),
         start_timer_(loop, [this] { advance_operations(); }) {}
 
   /// Calls `on_done` after the catalog has changed, never inside this call. The caller bounds the
@@ -105,6 +114,7 @@ class CatalogWriter {
     Callback<void(Result<>)> on_done;
     /// Not yet committed.
     std::deque<CatalogChange::Transaction> transactions;
+    std::optional<uint64_t> space_hold_id;
   };
   struct UrgentOperation {
     std::string disk_key;
@@ -113,12 +123,14 @@ class CatalogWriter {
 
   bool can_overtake(const std::string& disk_key) const;
   void advance_operations();
+  void hold_space(SpaceDemand demand);
   void commit_next_transaction();
   void finish_operation(Result<> result);
 
   Leadership& leadership_;
   Catalog& catalog_;
   EventLog& events_;
+  SpaceHolder& space_holder_;
   std::deque<PendingOperation> operations_;
   std::deque<UrgentOperation> urgent_operations_;
   bool is_committing_ = false;

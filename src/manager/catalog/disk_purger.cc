@@ -21,7 +21,8 @@ constexpr double kReliefShare = 0.01;
 /// Bounds the catalog and a new leader's load time.
 constexpr size_t kMaxDeletedDiskCount = 100'000;
 
-/// Only stored data counts: no forecast of a rebuild, and no tombstones that await a merge.
+/// Only stored data and reserved space count: no forecast of a rebuild, and no tombstones that
+/// await a merge.
 struct Shortage {
   double used_bytes = 0;
   /// The ratio of `used_bytes` to the server's whole usage.
@@ -36,7 +37,7 @@ std::optional<Shortage> find_shortage(const pb::ServerReport& report) {
   if (!report.has_data_limit_bytes()) {
     return std::nullopt;
   }
-  const auto total_bytes = static_cast<double>(report.used_bytes());
+  const auto total_bytes = static_cast<double>(report.used_bytes() + report.reserved_bytes());
   const double home_share = report.home_bytes() / std::max(1.0, total_bytes);
   const double used_bytes = total_bytes - report.unmerged_tombstone_bytes();
   for (const Shortage shortage :

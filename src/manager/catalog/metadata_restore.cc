@@ -76,6 +76,7 @@ void restore_deleted_disk(const std::string& value, EntryMap& values) {
     disk.clear_deletion_time_ms();
     disk.clear_policy_name();
     disk.clear_is_awaiting_share();
+    disk.clear_has_reserved_space();
     disk.mutable_rates()->clear_reservation();
     values[make_key(kDiskPrefix, disk.name())] = disk.SerializeAsString();
   }
@@ -103,7 +104,7 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
   for (MetadataEntry& entry : backup) {
     if (entry.key.starts_with(kDeletedDiskPrefix)) {
       restore_deleted_disk(entry.value, values);
-    } else {
+    } else if (!entry.key.starts_with(kSpaceReservationPrefix)) {
       values[std::move(entry.key)] = std::move(entry.value);
     }
   }
@@ -141,7 +142,15 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
   leader.clear_name();
   leader.clear_api_url();
   leader_value = leader.SerializeAsString();
+  // A running server has read later entries, so this empty one ends them, and the others follow it.
+  uint64_t space_sequence = make_revision(*epoch, 0);
+  values[make_key(kSpaceReservationPrefix, space_sequence)];
   for (pb::DiskRecord& disk : disks) {
+    if (disk.has_reserved_space()) {
+      disk.set_space_reservation_sequence(++space_sequence);
+      values[make_key(kSpaceReservationPrefix, space_sequence)] =
+          disk.space_reservation().SerializeAsString();
+    }
     if (!has_restored_name(disk)) {
       disk.set_restored_name_revision(disk.revision());
     }

@@ -20,7 +20,9 @@ bool is_newer(const pb::Attachment& attachment, const std::string& host,
   return has_restored_owner(disk) &&
          (attachment.attach_epoch() > disk.attach_epoch() ||
           (attachment.attach_epoch() == disk.attach_epoch() && host == disk.host() &&
-           (attachment.size_bytes() > disk.size_bytes() || disk.is_awaiting_share())));
+           (attachment.size_bytes() > disk.size_bytes() ||
+            attachment.has_reserved_space() != disk.has_reserved_space() ||
+            disk.is_awaiting_share())));
 }
 
 /// Returns true if `disk` has begun or ended a migration since `attachment`, whose record is
@@ -457,6 +459,7 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
         }
       }
       disk->set_size_bytes(std::clamp(attachment.size_bytes(), disk->size_bytes(), kMaxDiskBytes));
+      disk->set_has_reserved_space(attachment.has_reserved_space());
       if (disk->name() == attachment.name()) {
         disk->set_restored_name_revision(attachment.revision());
       }

@@ -185,6 +185,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   attachment.set_bitmap_name(disk.bitmap_name());
   attachment.set_serial(disk.serial());
   attachment.set_size_bytes(disk.size_bytes());
+  attachment.set_has_reserved_space(disk.has_reserved_space());
   attachment.set_revision(catalog_.get_attachment_revision(disk));
   // An agent that returns to the first release serves NAME.sock, whatever the generation.
   if (upgrade_.get_pool_version() >= kSecondPoolVersion) {

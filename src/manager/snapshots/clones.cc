@@ -25,6 +25,8 @@ pb::DiskRecord derive_successor(const Catalog& catalog, const pb::DiskRecord& di
   successor.set_serial(disk.serial());
   *successor.mutable_rates() = disk.rates();
   successor.set_policy_name(disk.policy_name());
+  // It needs no admission, because it takes over the room of `disk`.
+  successor.set_has_reserved_space(disk.has_reserved_space());
   // It waits for its share of an aggregated policy, as a new disk does.
   const bool is_aggregated = catalog.is_aggregated(disk);
   successor.set_policy_revision(is_aggregated ? 0 : disk.policy_revision());

@@ -60,6 +60,7 @@ void recover_layers(const LeaderState& state, const pb::DiskRecord& disk, Catalo
     // Its present data has another identifier. The name must not lead to older contents.
     pb::DiskRecord successor =
         derive_successor(state.catalog, disk, *newest, state.loop.generate_random() | 1);
+    successor.clear_has_reserved_space();
     successor.set_name("recovered-" + format_disk_id(disk.id()));
     spdlog::warn("disk {} was rolled back after the backup; disk {} has its snapshots", disk.name(),
                  successor.name());

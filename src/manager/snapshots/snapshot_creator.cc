@@ -52,6 +52,7 @@ struct SnapshotCreator::Creation {
   size_t instant_count = 0;
   bool is_planned = false;
   std::optional<Result<>> result;
+  std::optional<uint64_t> space_hold_id;
 };
 
 SnapshotCreator::SnapshotCreator(LeaderState& state)
@@ -72,8 +73,26 @@ void SnapshotCreator::create_snapshots(std::vector<SnapshotName> names, std::str
     creation.on_done(std::unexpected(valid.error()));
     return;
   }
-  creations_.push_back(std::move(creation));
+  hold_space(creations_.emplace_back(std::move(creation)));
   advance_timer_.start_soon();
+}
+
+void SnapshotCreator::hold_space(Creation& creation) {
+  SpaceDemand demand;
+  for (const Entry& entry : creation.entries) {
+    if (const pb::DiskRecord& disk = *state_.catalog.find_disk(entry.disk);
+        disk.has_reserved_space() && !entry.name.name.empty()) {
+      demand.add_disk(disk);
+      demand.reservations.back().set_first_layer(disk.layers().sealed_layer() + 1);
+    }
+  }
+  if (demand.reservations.empty()) {
+    return;
+  }
+  creation.is_writing = true;
+  creation.space_hold_id = state_.space_holder.hold_space(
+      std::move(demand),
+      std::bind_front(&SnapshotCreator::finish_change, this, std::ref(creation)));
 }
 
 Result<> SnapshotCreator::check_creation(const Creation& creation) const {
@@ -104,6 +123,9 @@ void SnapshotCreator::advance_creations() {
       for (const Entry& entry : creation->entries) {
         locked_disks_.erase(entry.disk);
       }
+    }
+    if (creation->space_hold_id) {
+      state_.space_holder.release_space(*creation->space_hold_id);
     }
     creation->on_done(*result ? Result<size_t>(creation->instant_count)
                               : std::unexpected(result->error()));
@@ -274,14 +296,17 @@ void SnapshotCreator::finish_request(const Request& request, const pb::FreezeRep
 
 void SnapshotCreator::submit_change(Creation& creation, CatalogWriter::Planner plan) {
   creation.is_writing = true;
-  state_.writer.submit(std::move(plan), [this, &creation](Result<> result) {
-    creation.is_writing = false;
-    if (!result || creation.is_planned) {
-      creation.result = std::move(result);
-    }
-    creation.deadline = state_.loop.now() + kCreationTimeout;
-    advance_timer_.start_soon();
-  });
+  state_.writer.submit(std::move(plan),
+                       std::bind_front(&SnapshotCreator::finish_change, this, std::ref(creation)));
+}
+
+void SnapshotCreator::finish_change(Creation& creation, Result<> result) {
+  creation.is_writing = false;
+  if (!result || creation.is_planned) {
+    creation.result = std::move(result);
+  }
+  creation.deadline = state_.loop.now() + kCreationTimeout;
+  advance_timer_.start_soon();
 }
 
 /// The detachment has revoked the disk's last attach epoch, so its sealer needs the next one.
@@ -326,6 +351,7 @@ Result<> SnapshotCreator::plan_snapshots(Creation& creation, CatalogChange& chan
       change.put_layers(std::move(disk));
       continue;
     }
+    change.require_space();
     pb::SnapshotRecord snapshot = make_snapshot(disk, layer);
     snapshot.set_name(entry.name.name);
     snapshot.set_time_ms(state_.loop.get_wall_time().time_since_epoch() / 1ms);

@@ -43,6 +43,8 @@ class SnapshotCreator {
     std::vector<Entry*> entries;
   };
 
+  /// A frozen disk overwrites nothing in place, so its reserved space must grow before the freeze.
+  void hold_space(Creation& creation);
   void advance_creations();
   /// Returns the result once `creation` has ended.
   std::optional<Result<>> advance_creation(Creation& creation);
@@ -54,6 +56,7 @@ class SnapshotCreator {
   void finish_request(const Request& request, const pb::FreezeReply& reply);
   /// Ends `creation` if `plan` fails.
   void submit_change(Creation& creation, CatalogWriter::Planner plan);
+  void finish_change(Creation& creation, Result<> result);
   Result<> plan_sealer_epochs(const Creation& creation, CatalogChange& change) const;
   Result<> plan_snapshots(Creation& creation, CatalogChange& change) const;
   Result<> check_creation(const Creation& creation) const;

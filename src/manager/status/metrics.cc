@@ -138,6 +138,8 @@ void add_server_metrics(MetricSet& metrics, const LeaderState& state) {
                        "Device units of rebuild, scrub and compaction.", report->background_units(),
                        labels);
     metrics.add_sample("server_used_bytes", "Stored bytes.", report->used_bytes(), labels);
+    metrics.add_sample("server_reserved_bytes", "Room kept for disks with reserved space.",
+                       report->reserved_bytes(), labels);
     metrics.add_sample("server_index_bytes", "Memory of the server's index.", report->index_bytes(),
                        labels);
     metrics.add_sample("server_index_capacity_bytes",

@@ -48,7 +48,8 @@ uint64_t get_free_bytes(const pb::ServerReport& report) {
 }
 
 bool is_nearly_full(const pb::ServerReport& report) {
-  return report.used_bytes() > kNearlyFullFraction * (report.used_bytes() + get_free_bytes(report));
+  const uint64_t taken_bytes = report.used_bytes() + report.reserved_bytes();
+  return taken_bytes > kNearlyFullFraction * (taken_bytes + get_free_bytes(report));
 }
 
 SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::string>& problems) {
@@ -69,6 +70,7 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
       const uint64_t used_bytes = report->used_bytes();
       const uint64_t free_bytes = get_free_bytes(*report);
       status.used_bytes += used_bytes;
+      status.reserved_bytes += report->reserved_bytes();
       needed_bytes += static_cast<uint64_t>(
           factors[server] * (report->has_needed_bytes() ? report->needed_bytes() : used_bytes));
       status.capacity_bytes += report->capacity_bytes();
@@ -83,7 +85,9 @@ SpaceStatus collect_space_status(const LeaderState& state, std::vector<std::stri
       }
       if (is_nearly_full(*report)) {
         problems.push_back(fmt::format(
-            "{}: {} bytes are used, and it {}", name, used_bytes,
+            "{}: {} bytes are used{}, and it {}", name, used_bytes,
+            report->reserved_bytes() > 0 ? fmt::format(" and {} reserved", report->reserved_bytes())
+                                         : "",
             free_bytes == 0 ? "refuses new data" : fmt::format("accepts {} more", free_bytes)));
         if (report->index_bytes() > kNearlyFullFraction * used_bytes / report->capacity_bytes() *
                                         report->index_capacity_bytes()) {

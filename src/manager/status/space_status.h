@@ -8,6 +8,8 @@ namespace flowdisk {
 /// Of the servers that are up. Both copies count.
 struct SpaceStatus {
   uint64_t used_bytes = 0;
+  /// Kept for the unwritten sectors of the disks with reserved space.
+  uint64_t reserved_bytes = 0;
   uint64_t capacity_bytes = 0;
   /// The new data that the servers still accept.
   uint64_t free_bytes = 0;

@@ -3,11 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/safety_rule.h"
 #include "protocol/attachment_token.h"
-#include "protocol/metadata_keys.h"
 #include "protocol/session_codec.h"
 
 namespace flowdisk {
@@ -15,20 +13,8 @@ namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kLoadRetryDelay = 100ms;
-constexpr size_t kRevocationPageSize = 1024;
 /// A snapshot's reader may end without a revocation. One that continues opens its session again.
 constexpr Duration kReaderTimeout = 600s;
-
-std::string make_revocation_key(uint64_t sequence) {
-  return fmt::format("{}{:020}", kRevocationPrefix, sequence);
-}
-
-/// Returns 0 for a key without a number.
-uint64_t parse_sequence(std::string_view key) {
-  uint64_t sequence = 0;
-  std::from_chars(key.begin() + kRevocationPrefix.size(), key.end(), sequence);
-  return sequence;
-}
 
 }  // namespace
 
@@ -38,9 +24,8 @@ AccessControl::AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStor
 void AccessControl::start(uint32_t restore_epoch) {
   // A restored backup may have earlier revocations that this server has never read.
   const uint64_t saved_sequence = revocations_.get_saved_sequence();
-  revocation_sequence_ = saved_sequence >> 32 >= restore_epoch ? saved_sequence : 0;
-  revocation_page_ = {make_revocation_key(revocation_sequence_), std::string(kRevocationPrefixEnd),
-                      kRevocationPageSize};
+  revocation_cursor_ =
+      LogCursor(kRevocationPrefix, saved_sequence >> 32 >= restore_epoch ? saved_sequence : 0);
   poll_timer_.start_soon();
 }
 
@@ -150,7 +135,7 @@ IoStatus AccessControl::check_session(DiskId disk, Session session,
 
 void AccessControl::handle_joined() {
   has_joined_ = true;
-  revocations_.save_revocations(revocation_sequence_);
+  revocations_.save_revocations(get_revocation_sequence());
 }
 
 uint32_t AccessControl::get_minimum_attach_epoch(DiskId disk) const {
@@ -180,7 +165,7 @@ void AccessControl::poll() {
 }
 
 void AccessControl::read_revocations() {
-  metadata_.read(revocation_page_,
+  metadata_.read(revocation_cursor_.get_page(),
                  lifetime_.guard([this](const Result<std::vector<MetadataEntry>>& entries) {
                    if (entries) {
                      handle_revocations(*entries);
@@ -197,21 +182,11 @@ void AccessControl::handle_revocations(const std::vector<MetadataEntry>& entries
     } else {
       spdlog::error("ignoring the malformed revocation at key {}", entry.key);
     }
-    revocation_sequence_ = std::max(revocation_sequence_, parse_sequence(entry.key));
-    revocation_page_.start_key = entry.key + '\0';
   }
+  const bool has_more = revocation_cursor_.advance_page(entries);
   if (has_joined_) {
-    revocations_.save_revocations(revocation_sequence_);
+    revocations_.save_revocations(get_revocation_sequence());
   }
-  const bool is_full = entries.size() == kRevocationPageSize;
-  const bool has_more = is_full || revocation_page_.end_key != kRevocationPrefixEnd;
-  // etcd counts all keys of a range, whatever its limit. `RangePager` could skip a key that is
-  // committed between two pages.
-  revocation_page_.end_key =
-      is_full
-          ? make_revocation_key(revocation_sequence_ +
-                                2 * (revocation_sequence_ - parse_sequence(entries.front().key)))
-          : kRevocationPrefixEnd;
   is_loaded_ = is_loaded_ || !has_more;
   poll_timer_.start_after(has_more ? Duration::zero() : kPollInterval);
 }

@@ -10,8 +10,10 @@
 #include "base/lifetime.h"
 #include "protocol/client.pb.h"
 #include "protocol/frame.h"
+#include "protocol/metadata_keys.h"
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"
+#include "server/membership/log_cursor.h"
 #include "server/requests/revocation_table.h"
 
 namespace flowdisk {
@@ -44,7 +46,7 @@ class AccessControl {
   bool is_deleted(DiskId disk) const { return revocations_.is_purged(disk); }
   const RevocationTable& get_revocations() const { return revocations_; }
   /// Returns the sequence number of the latest revocation that has been applied, or 0.
-  uint64_t get_revocation_sequence() const { return revocation_sequence_; }
+  uint64_t get_revocation_sequence() const { return revocation_cursor_.get_sequence(); }
   /// Returns the lowest attach epoch that neither a revocation nor the fence refuses.
   uint32_t get_minimum_attach_epoch(DiskId disk) const;
   /// Returns an empty string unless a host has opened the disk on this process, and still may.
@@ -76,8 +78,7 @@ class AccessControl {
   BlockStore& store_;
   SessionHistory history_{store_};
   std::string secret_;
-  MetadataRange revocation_page_;
-  uint64_t revocation_sequence_ = 0;
+  LogCursor revocation_cursor_{kRevocationPrefix};
   bool is_loaded_ = false;
   bool has_joined_ = false;
   absl::flat_hash_map<DiskId, Owner> owners_;

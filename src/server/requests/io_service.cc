@@ -172,15 +172,16 @@ class IoService::Job final : public PinnedJob {
       return;
     }
     const Duration residence = service_.context_.loop.now() - arrival_time_;
-    const IoReply reply{.request_id = request_.request_id,
-                        .map_epoch = service_.context_.maps.get_map().epoch(),
-                        .residence_ns = static_cast<uint64_t>(residence.count()),
-                        .load = limit_credit_to_space(service_.context_.device.get_load(),
-                                                      store_.get_space_usage()),
-                        .status = status_ ? *status_ : get_refusal(),
-                        .is_full = service_.context_.data_limit.is_reached(),
-                        .was_due = is_due,
-                        .common_delay = ShortDuration(service_.context_.device.get_common_delay())};
+    const IoReply reply{
+        .request_id = request_.request_id,
+        .map_epoch = service_.context_.maps.get_map().epoch(),
+        .residence_ns = static_cast<uint64_t>(residence.count()),
+        .load = limit_credit_to_space(service_.context_.device.get_load(),
+                                      service_.context_.data_limit.get_committed_usage()),
+        .status = status_ ? *status_ : get_refusal(),
+        .is_full = service_.context_.data_limit.is_reached(),
+        .was_due = is_due,
+        .common_delay = ShortDuration(service_.context_.device.get_common_delay())};
     ++permit_.get_connection().io_reply_count;
     permit_.get_connection().send(MessageType::kIoReply, view_bytes(reply), result_);
   }

@@ -16,7 +16,13 @@ bool DataLimit::is_first_pool_version() const {
   return maps_.get_map().pool_version() < kSecondPoolVersion;
 }
 
-double DataLimit::compute_home_share(bool needs_full_copy) const {
+SpaceUsage DataLimit::get_committed_usage() {
+  SpaceUsage usage = store_.get_space_usage();
+  usage.used_bytes += reserved_.get_unwritten_bytes();
+  return usage;
+}
+
+double DataLimit::compute_home_share(bool needs_full_copy) {
   const pb::ClusterMap& map = maps_.get_map();
   double stored_bytes = 0;
   double omitted_bytes = 0;
@@ -28,21 +34,24 @@ double DataLimit::compute_home_share(bool needs_full_copy) const {
                             (!needs_full_copy || (member != nullptr && is_full_copy(*member)));
     omitted_bytes += is_counted ? 0 : bytes;
   }
-  return store_.get_space_usage().get_used_share() *
-         (1 - omitted_bytes / std::max(1.0, stored_bytes));
+  const SpaceUsage usage = store_.get_space_usage();
+  return usage.get_used_share() * (1 - omitted_bytes / std::max(1.0, stored_bytes)) +
+         static_cast<double>(reserved_.get_unwritten_home_bytes()) / usage.capacity_bytes;
 }
 
-uint64_t DataLimit::compute_free_bytes() const {
+double DataLimit::compute_headroom_bytes() {
   const SpaceUsage usage = store_.get_space_usage();
+  const auto capacity_bytes = static_cast<double>(usage.capacity_bytes);
   const double home_share = compute_home_share(/*needs_full_copy=*/true);
-  const double taken_share = std::max(usage.get_used_share(), needed_bytes_ / usage.capacity_bytes);
-  return static_cast<uint64_t>(std::max(0.0, std::min(share_ - home_share, 1 - taken_share)) *
-                               static_cast<double>(usage.capacity_bytes));
+  const double taken_bytes =
+      std::max<double>(usage.used_bytes, needed_bytes_) + reserved_.get_unwritten_bytes();
+  return std::min((share_ - home_share) * capacity_bytes, capacity_bytes - taken_bytes);
 }
 
 bool DataLimit::is_reached() {
-  if (const SpaceUsage usage = store_.get_space_usage();
-      usage.get_used_share() < share_ && needed_bytes_ < usage.capacity_bytes) {
+  if (const SpaceUsage usage = get_committed_usage();
+      usage.get_used_share() < share_ &&
+      needed_bytes_ + reserved_.get_unwritten_bytes() < usage.capacity_bytes) {
     return false;
   }
   if (const Time now = loop_.now(); now >= expiry_) {

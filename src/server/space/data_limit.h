@@ -1,7 +1,9 @@
-// Decides when hosts must refuse new data for this server, so that a rebuild has room.
+// Decides when hosts must refuse new data for this server, so that a rebuild and the disks with
+// reserved space have room.
 #pragma once
 
 #include "server/membership/map_replica.h"
+#include "server/space/reserved_space.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
@@ -9,6 +11,7 @@ namespace flowdisk {
 /// The limit applies to the groups of which this server is a home server. The copies that it holds
 /// as a substitute use the room above the limit, so a failover does not lower the pool's free
 /// space. A copy counts once it has caught up, as it does not count while its server is down.
+/// Reserved space counts like data.
 class DataLimit {
  public:
   /// Without `is_enabled`, the limit is the store's capacity.
@@ -19,16 +22,24 @@ class DataLimit {
   bool has_rebuild_reserve() const { return is_enabled_ && !is_first_pool_version(); }
   /// Sets the limit as a share of the store's capacity.
   void set_share(double share) { share_ = has_rebuild_reserve() ? share : 1; }
-  /// Sets the space that the groups will take once they are copied. New data must not use it up.
+  /// Sets the space that the groups will take once they are copied, apart from the unwritten
+  /// reserved space. New data must not use it up.
   void set_needed_bytes(double needed_bytes) {
     needed_bytes_ = is_first_pool_version() ? 0 : needed_bytes;
   }
   double get_share() const { return share_; }
+  ReservedSpace& get_reserved_space() { return reserved_; }
+  /// Returns the store's usage as if the disks with reserved space were fully written.
+  SpaceUsage get_committed_usage();
   /// Returns the share of the store's capacity that counts towards the limit. `needs_full_copy`
   /// omits the groups that have yet to catch up, whose data may have been trimmed since.
-  double compute_home_share(bool needs_full_copy = false) const;
+  double compute_home_share(bool needs_full_copy = false);
   /// Returns the new data that the server still accepts.
-  uint64_t compute_free_bytes() const;
+  uint64_t compute_free_bytes() {
+    return static_cast<uint64_t>(std::max(0.0, compute_headroom_bytes()));
+  }
+  /// The same, but negative beyond the limit.
+  double compute_headroom_bytes();
   /// Called for every reply, so it is cheap.
   bool is_reached();
 
@@ -40,6 +51,7 @@ class DataLimit {
   const BlockStore& store_;
   const MapReplica& maps_;
   const bool is_enabled_;
+  ReservedSpace reserved_{store_, maps_};
   double share_ = 1;
   double needed_bytes_ = 0;
   bool was_reached_ = false;

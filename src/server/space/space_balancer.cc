@@ -92,7 +92,9 @@ void SpaceBalancer::update_data_limit() {
 
 void SpaceBalancer::report_space(pb::ServerReport& report, bool has_unmerged_tombstones) {
   const SpaceUsage usage = context_.store.get_space_usage();
+  ReservedSpace& reserved = context_.data_limit.get_reserved_space();
   report.set_used_bytes(usage.used_bytes);
+  report.set_reserved_bytes(reserved.get_unwritten_bytes());
   report.set_capacity_bytes(usage.capacity_bytes);
   report.set_stored_bytes(usage.stored_bytes);
   report.set_index_bytes(usage.index_bytes);
@@ -111,15 +113,17 @@ void SpaceBalancer::report_space(pb::ServerReport& report, bool has_unmerged_tom
                               usage.capacity_bytes);
   report.set_is_limit_reduced(is_limit_reduced_);
   uint64_t complete_bytes = 0;
+  uint64_t unwritten_bytes = 0;
   uint32_t complete_count = 0;
   for (int group = 0; group < context_.maps.get_map().groups_size(); ++group) {
     if (const pb::Member* member = context_.maps.find_own_member(group);
         member != nullptr && is_full_copy(*member)) {
       complete_bytes += context_.store.get_group_bytes(group);
+      unwritten_bytes += reserved.get_unwritten_bytes(group);
       ++complete_count;
     }
   }
-  report.set_complete_group_bytes(compute_metadata_factor() * complete_bytes);
+  report.set_complete_group_bytes(compute_metadata_factor() * complete_bytes + unwritten_bytes);
   report.set_complete_group_count(complete_count);
   if (const auto request = std::exchange(usage_request_, std::nullopt)) {
     auto& usages = *report.mutable_disk_usages()->mutable_used_bytes();
@@ -135,7 +139,9 @@ void SpaceBalancer::review_space() {
   earlier_needed_bytes_ = {earlier_needed_bytes_.back(), monitor_.get_own_report().needed_bytes()};
   const auto schedule_review = [this] { timer_.start_after(kReviewInterval); };
   if (!compute_next_map()) {
-    context_.data_limit.set_needed_bytes(monitor_.get_own_report().needed_bytes());
+    context_.data_limit.set_needed_bytes(
+        monitor_.get_own_report().needed_bytes() -
+        context_.data_limit.get_reserved_space().get_unwritten_bytes());
     planner_.approve_copies();
     schedule_review();
     return;
@@ -145,13 +151,17 @@ void SpaceBalancer::review_space() {
   context_.maps.propose([this] { return compute_next_map(); }, schedule_review);
 }
 
-double SpaceBalancer::compute_metadata_factor() const {
+uint64_t SpaceBalancer::count_data_bytes() const {
   uint64_t stored_bytes = 0;
   for (int group = 0; group < context_.maps.get_map().groups_size(); ++group) {
     stored_bytes += context_.store.get_group_bytes(group);
   }
+  return stored_bytes;
+}
+
+double SpaceBalancer::compute_metadata_factor() const {
   return static_cast<double>(context_.store.get_space_usage().used_bytes) /
-         std::max<uint64_t>(1, stored_bytes);
+         std::max<uint64_t>(1, count_data_bytes());
 }
 
 std::vector<double> SpaceBalancer::estimate_group_bytes(double capacity_factor) const {
@@ -159,12 +169,18 @@ std::vector<double> SpaceBalancer::estimate_group_bytes(double capacity_factor) 
   const ServerId own_id = context_.maps.get_own_id();
   std::vector<double> group_bytes(map.groups_size());
   const double metadata_factor = compute_metadata_factor();
+  ReservedSpace& reserved = context_.data_limit.get_reserved_space();
+  // The missing data of the disks with reserved space counts as unwritten. Striping gives them
+  // about the same share of each group.
+  const double thin_share = 1 - static_cast<double>(reserved.get_written_bytes()) /
+                                    std::max<uint64_t>(1, count_data_bytes());
   for (GroupId group = 0; group < group_bytes.size(); ++group) {
     // A server that is about to rejoin is no member yet, and must not look empty.
     if (is_home_server(map.groups(group), own_id) ||
         is_staying_member(map, map.groups(group), own_id)) {
       group_bytes[group] = metadata_factor * context_.store.get_group_bytes(group) +
-                           planner_.estimate_missing_bytes(group) / capacity_factor;
+                           thin_share * planner_.estimate_missing_bytes(group) / capacity_factor +
+                           reserved.get_unwritten_bytes(group);
     }
   }
   return group_bytes;

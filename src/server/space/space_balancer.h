@@ -23,10 +23,11 @@ class SpaceBalancer {
  private:
   void review_space();
   void update_data_limit();
+  uint64_t count_data_bytes() const;
   /// Returns the ratio of the store's used bytes to its data bytes.
   double compute_metadata_factor() const;
-  /// Returns the space that each group will take here: 0 unless this server is a home server of the
-  /// group or stays a member. `capacity_factor` is this server's.
+  /// Returns the space that each group will take here, with its reserved space: 0 unless this
+  /// server is a home server of the group or stays a member. `capacity_factor` is this server's.
   std::vector<double> estimate_group_bytes(double capacity_factor) const;
   std::optional<pb::ClusterMap> compute_next_map();
 

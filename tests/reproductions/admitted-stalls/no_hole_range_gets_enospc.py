@@ -5,9 +5,10 @@
 A disk is completely written, and its client zeroes it with NBD_CMD_FLAG_NO_HOLE. Another disk fills
 the pool.
 
---control writes the zeros as data.
+--control writes the zeros as data. With --reserve-space, the disk has reserved space.
 """
 
+import sys
 import time
 
 import nbd
@@ -19,6 +20,8 @@ from request_probe import fill_pool, run_requests, write_range
 def main(is_control):
     with LocalPool("pool.group_count=48", server_size="64M") as pool:
         handle = connect_nbd(pool.create_attached_disk("vm", "4M"))
+        if "--reserve-space" in sys.argv:
+            pool.run("disk", "reserve-space", "vm")
         write_range(handle, 4 * MIB)
         if is_control:
             write_range(handle, 4 * MIB, b"\0")

@@ -58,6 +58,7 @@ struct DiskOptions {
   /// A named policy. The four rates then only tell the checks what to expect.
   std::string policy;
   bool allow_overcommit = true;
+  bool reserve_space = false;
 };
 
 struct ApiResult {

@@ -24,6 +24,9 @@ nlohmann::json describe_creation(const DiskOptions& options) {
   nlohmann::json body{{"name", options.name},
                       {"size_bytes", options.size_bytes},
                       {"allow_overcommit", options.allow_overcommit}};
+  if (options.reserve_space) {
+    body["reserve_space"] = true;
+  }
   if (options.policy.empty()) {
     body.update({{"reservation", options.reservation},
                  {"limit", options.limit},

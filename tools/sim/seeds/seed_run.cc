@@ -103,6 +103,7 @@ class SeedRun {
       : random_(seed),
         cluster_(choose_index(choose_cluster(random_, seed), seed)),
         has_leaves_(has_leaves(seed)),
+        has_reserved_space_(seed % kReservedSpaceSeedPeriod >= kReservedSpaceSeedOffset),
         has_migrations_(seed >= kFirstMigrationSeed &&
                         ((seed < kFirstIndexSeed && !has_snapshots(seed)) || seed % 4 >= 2)) {
     for (uint64_t count = random_.generate_between(1, 3); count > 0; --count) {
@@ -115,7 +116,8 @@ class SeedRun {
 
   SeedResult execute() {
     // Small leaves take more space than a full store has.
-    if (random_.generate_bool(0.04) && !is_large_pool(cluster_.get_map()) &&
+    if ((random_.generate_bool(0.04) || has_reserved_space_) &&
+        !is_large_pool(cluster_.get_map()) &&
         cluster_.get_options().server.index_options.node_limits.entry_count ==
             NodeLimits().entry_count) {
       fill_pool();
@@ -227,6 +229,12 @@ class SeedRun {
   }
 
   void fill_pool() {
+    if (has_reserved_space_) {
+      payments_ = &cluster_.add_disk({.name = "payments",
+                                      .host = 1,
+                                      .size_bytes = random_.generate_between(1, 12) * 256 * kKiB,
+                                      .reserve_space = true});
+    }
     filler_ = &cluster_.add_disk(
         {.name = "filler", .size_bytes = kDeviceBytes * cluster_.get_servers().size()});
     expect(!filler_->write_range({0, filler_->get_size()}), "a full pool accepted every write");
@@ -382,6 +390,7 @@ class SeedRun {
       });
       expect(is_attached, "an attachment did not complete after healing");
     }
+    check_reserved_space();
     if (filler_ != nullptr) {
       // The trim must not queue in the client behind overwrites that wait for the space it frees.
       filler_->get_client().set_queue_depth(frontend::kMaxConnectionRequestCount);
@@ -407,12 +416,30 @@ class SeedRun {
     }
   }
 
+  /// Without room for a rebuild in whole groups, a failure may take the reserved space for good.
+  /// With it, several failures may do so until the servers have dropped their leftover copies.
+  void check_reserved_space() {
+    constexpr Duration kWriteTimeout = 20s;
+    const ClusterOptions& options = cluster_.get_options();
+    if (payments_ == nullptr || !options.server.has_rebuild_reserve ||
+        options.layout.group_count < 2 * options.server_count) {
+      return;
+    }
+    cluster_.wait_until(
+        [this] {
+          return std::ranges::all_of(cluster_.get_map().servers(), &pb::ServerEntry::is_up);
+        },
+        kReplicationTimeout);
+    expect(payments_->write_range({0, payments_->get_size()}, kWriteTimeout),
+           "a full pool refused or stalled a write to reserved space");
+  }
+
   void check_safety() {
     const FaultExcuses& excuses = injector_->get_excuses();
     if (excuses.has_rollback() && !cluster_.list_safety_violations().empty()) {
       result_.counters[Counter::kStaleImageRuns] = 1;
       for (const auto& disk : cluster_.get_disks()) {
-        if (disk.get() != filler_) {
+        if (disk.get() != filler_ && disk.get() != payments_) {
           excuses.remove_rolled_back_observations(*disk);
         }
       }
@@ -431,7 +458,7 @@ class SeedRun {
       if (request.outcome != check::Outcome::kError || request.is_deposed) {
         continue;
       }
-      if (request.error_number == ENOSPC && filler_ != nullptr &&
+      if (request.error_number == ENOSPC && filler_ != nullptr && &disk != payments_ &&
           !check::is_overwrite(
               record, request,
               snapshots_ ? snapshots_->get_model().get_freeze_time(disk, request.completed)
@@ -462,9 +489,12 @@ class SeedRun {
   Random random_;
   SimCluster cluster_;
   const bool has_leaves_;
+  const bool has_reserved_space_;
   const bool has_migrations_;
   std::vector<Guest> guests_;
   SimDisk* filler_ = nullptr;
+  /// Has reserved space.
+  SimDisk* payments_ = nullptr;
   SeedResult result_;
   std::optional<FaultInjector> injector_;
   std::optional<SnapshotOperator> snapshots_;

@@ -30,6 +30,11 @@ inline constexpr uint64_t kLeaveSeedOffset = 400'000'000;
 inline constexpr uint64_t kSnapshotSeedPeriod = 1'000'000'000;
 inline constexpr uint64_t kSnapshotSeedOffset = 500'000'000;
 
+/// In each period of seeds, those from this offset on start on a full pool, beside a disk with
+/// reserved space.
+inline constexpr uint64_t kReservedSpaceSeedPeriod = 100'000'000;
+inline constexpr uint64_t kReservedSpaceSeedOffset = 90'000'000;
+
 struct SeedResult {
   /// Empty if the run passed.
   std::vector<std::string> violations;

@@ -10,11 +10,12 @@
 namespace flowdisk {
 namespace {
 
-/// A substitute leaves the store's whole reserve to overwrites of what it has not copied.
-constexpr double kMaxSubstituteUsage = 1;
-/// A home server may need as much as it held before. It leaves half of the store's reserve to the
-/// writes that already have a sequence and cannot be refused.
-constexpr double kMaxHomeUsage = 1.045;
+/// A substitute leaves the store's whole reserve to overwrites of what it has not copied. A home
+/// server may need as much as it held before. It leaves half of that reserve to the writes that
+/// already have a sequence and cannot be refused.
+uint64_t get_copy_limit_bytes(const SpaceUsage& usage, bool is_home) {
+  return usage.capacity_bytes + (is_home ? (usage.max_used_bytes - usage.capacity_bytes) / 2 : 0);
+}
 
 std::vector<ByteRange> list_intact_ranges(const pb::SyncReply& reply, ByteRange range) {
   std::vector<ByteRange> ranges;
@@ -110,9 +111,9 @@ bool RangeCopier::store_reply(DiskId disk, ByteRange range, const pb::SyncReply&
 bool RangeCopier::has_room(DiskId disk, ByteRange range) const {
   const bool is_home =
       is_home_server(context_.maps.get_map().groups(source_.group), context_.maps.get_own_id());
-  const double share = context_.store.get_space_usage().get_used_share();
+  const SpaceUsage usage = context_.store.get_space_usage();
   const auto is_unallocated = [](const Extent& local) { return local.kind == ExtentKind::kZero; };
-  return share < (is_home ? kMaxHomeUsage : kMaxSubstituteUsage) ||
+  return usage.used_bytes < get_copy_limit_bytes(usage, is_home) ||
          select_ranges(context_.store, source_.group, disk, range, is_unallocated).empty();
 }
 

@@ -288,7 +288,6 @@ void parse_pool(TableReader& table, ClusterConfig& config) {
       from_seconds(60 * table.get_number("leave_timeout_minutes", config.leave_timeout / 1min, 0,
                                          kMaxLeaveTimeout / 1min));
   config.has_rebuild_reserve = table.get_boolean("rebuild_reserve", config.has_rebuild_reserve);
-  config.store_format = table.get_integer("store_format", config.store_format, 1, 2);
   table.reject_unknown_keys();
 }
 

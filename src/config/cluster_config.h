@@ -76,8 +76,6 @@ struct ClusterConfig {
   /// For these two, see `ServerConfig`.
   Duration leave_timeout = 15min;
   bool has_rebuild_reserve = true;
-  /// 2 sets `ServerConfig::migrates_store`.
-  uint32_t store_format = 1;
   /// See `ManagerConfig`.
   Duration deletion_retention = 24h;
   Duration report_delay{};

@@ -445,8 +445,7 @@ Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current
   for (const auto& [key, before, after] :
        {std::tuple<std::string_view, uint64_t, uint64_t>{"group_count", get_group_count(previous),
                                                          get_group_count(current)},
-        {"stripe_size", previous.layout.stripe_bytes, current.layout.stripe_bytes},
-        {"store_format", previous.store_format, current.store_format}}) {
+        {"stripe_size", previous.layout.stripe_bytes, current.layout.stripe_bytes}}) {
     if (before != after) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} = {}: a pool keeps the value {} that it was created with", key, after,

@@ -228,7 +228,6 @@ class NodeProcess {
                                    .read_lease = cluster_.read_lease,
                                    .device_warning = device_warning,
                                    .has_rebuild_reserve = cluster_.has_rebuild_reserve,
-                                   .migrates_store = cluster_.store_format == 2,
                                    .get_store_limits = get_store_limits,
                                    .get_busy_time = [this] { return loop_->get_busy_time(); },
                                    .get_cpu_time = read_thread_cpu_time,

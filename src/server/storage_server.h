@@ -39,10 +39,8 @@ struct ServerConfig {
   std::string device_warning;
   /// Refuses new data early enough that the pool can rebuild after the loss of any one machine.
   bool has_rebuild_reserve = true;
-  /// Migrates the store to format 2 once the pool's upgrade is finalized. That bounds the index's
-  /// memory and the time of a start. It is off because a write then costs more CPU time. Turn
-  /// it on for stores whose index exceeds the memory (journal/index-on-the-device.md).
-  bool migrates_store = false;
+  /// For tests: false keeps the store in format 1, as an upgrade does until it is finalized.
+  bool migrates_store = true;
   IndexOptions index_options;
   /// For tests: replaces the opened store with a wrapper of it.
   std::function<std::unique_ptr<BlockStore>(EventLoop&, std::unique_ptr<BlockStore>)> wrap_store;

@@ -80,7 +80,15 @@ def read_data_sectors(device):
 
 def test_documented_format_yields_the_written_sectors(start_cluster):
     assert compute_crc32c(b"123456789") == 0xE3069283
-    cluster = start_cluster(servers=3, server_size="16M", server_iops=0, managers=1, etcd=1)
+    # This program keeps format 1 in a pool that the released one has created.
+    cluster = start_cluster(
+        program=RELEASED_PROGRAM, servers=3, server_size="16M", server_iops=0, managers=1, etcd=1
+    )
+    servers = cluster.list_node_names("server")
+    cluster.control("kill", *servers)
+    cluster.program = FLOWDISK
+    cluster.control("start", *servers)
+    cluster.wait_until_ready()
     generator = random.Random(1)
     sectors = [None] * 8192
     with connect_nbd(cluster.create_attached_disk("a")) as handle:
@@ -95,7 +103,6 @@ def test_documented_format_yields_the_written_sectors(start_cluster):
                     generator.randbytes(SECTOR_BYTES) for _ in range(count)
                 ]
                 handle.pwrite(b"".join(sectors[first : first + count]), first * SECTOR_BYTES)
-    servers = cluster.list_node_names("server")
     cluster.control("down")
     stored_sectors = set()
     for server in servers:

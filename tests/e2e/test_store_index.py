@@ -25,7 +25,7 @@ def wait_for_checkpoints(cluster: Cluster, servers: list[str]) -> None:
 
 
 def test_second_format_keeps_all_writes_through_kills_and_a_rebuild(start_cluster) -> None:
-    cluster = start_cluster(**POOL_OPTIONS, set="pool.store_format=2")
+    cluster = start_cluster(**POOL_OPTIONS)
     servers = cluster.list_node_names("server")
     with VerifiedWorkload(cluster.create_attached_disk("a")) as workload:
         for action, victims in (("kill", servers[:1]), ("kill", servers), ("wipe", servers[1:2])):

@@ -1,17 +1,18 @@
 flowdisk_add_test(simulation flowdisk_sim_seeds flowdisk_sim_qos)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
                                        ${CMAKE_CURRENT_SOURCE_DIR}/resource_locks.cmake)
+set(damage_tests "*MediaError.*:*DelayedErrorOfALastCopy.*:*Replay.*:LostMarker.*:*Torn*Commit.*")
 gtest_discover_tests(
   simulation_test
-  TEST_PREFIX simulation.format2.
-  TEST_LIST second_format_tests
-  TEST_FILTER "*MediaError.*:*DelayedErrorOfALastCopy.*:*Replay.*:LostMarker.*:*Torn*Commit.*"
-  PROPERTIES ENVIRONMENT FLOWDISK_TEST_SECOND_FORMAT=1
+  TEST_PREFIX simulation.tiny_cache.
+  TEST_LIST tiny_cache_tests
+  TEST_FILTER "${damage_tests}"
+  PROPERTIES ENVIRONMENT FLOWDISK_TEST_TINY_CACHE=1
   DISCOVERY_MODE PRE_TEST)
 gtest_discover_tests(
   simulation_test
-  TEST_PREFIX simulation.format2cached.
-  TEST_LIST cached_second_format_tests
-  TEST_FILTER "RangeRequests.*Trim*"
-  PROPERTIES ENVIRONMENT FLOWDISK_TEST_SECOND_FORMAT=cached
+  TEST_PREFIX simulation.format1.
+  TEST_LIST first_format_tests
+  TEST_FILTER "${damage_tests}:RangeRequests.*Trim*:TombstoneSweep.*:ScatteredTrims.*:StaleStore.*"
+  PROPERTIES ENVIRONMENT FLOWDISK_TEST_FIRST_FORMAT=1
   DISCOVERY_MODE PRE_TEST)

@@ -127,7 +127,10 @@ TEST(CatchUpJournal, AFullJournalRefusesTheCursor) {
     if (index % 1024 == 0) {
       cluster.run_for(10ms);
     }
-    store.erase(0, disk.get_id(), {kMiB + 2 * index * kSectorBytes, kSectorBytes});
+    const ByteRange range{kMiB + 2 * index * kSectorBytes, kSectorBytes};
+    const RangePin pin =
+        cluster.get_server(0).inspect_range(create_key_range(0, disk.get_id(), range));
+    store.erase(0, disk.get_id(), range);
   }
   bool is_refused = false;
   SingleGroupCluster::delay_messages(cluster.get_server(1), [&](const Message& message) {

@@ -70,11 +70,7 @@ std::vector<double> measure_growth_factors(ServerConfig config) {
 }
 
 TEST(SlowDataGrowth, TheIndexMemoryAndTheRecoveryDoNotGrowByDefault) {
-  expect_unless_open_bug("GROW-7", measure_growth_factors({}), testing::Each(testing::Le(1.5)));
-}
-
-TEST(SlowDataGrowth, TheIndexMemoryAndTheRecoveryDoNotGrowInTheSecondFormat) {
-  EXPECT_THAT(measure_growth_factors({.migrates_store = true}), testing::Each(testing::Le(1.5)));
+  EXPECT_THAT(measure_growth_factors({}), testing::Each(testing::Le(1.5)));
 }
 
 }  // namespace

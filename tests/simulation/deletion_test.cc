@@ -48,18 +48,22 @@ class Deletion : public testing::Test {
     return call_api("GET", "/v1/status").at("used_bytes");
   }
 
-  explicit Deletion(Duration retention = 40s, uint32_t servers_per_machine = 1)
-      : cluster({.servers_per_machine = servers_per_machine,
-                 .manager_count = 2,
-                 .device_bytes = 32 * kMiB,
-                 .manager = {.deletion_retention = retention}}) {}
+  explicit Deletion(Duration retention = 40s, uint32_t servers_per_machine = 1,
+                    uint32_t store_format = store::kSecondFormat)
+      : cluster(select_store_format(store_format, {.servers_per_machine = servers_per_machine,
+                                                   .manager_count = 2,
+                                                   .device_bytes = 32 * kMiB,
+                                                   .manager = {.deletion_retention = retention}})) {
+  }
 
   SimCluster cluster;
 };
 
 class LongRetention : public Deletion {
  protected:
-  explicit LongRetention(uint32_t servers_per_machine = 1) : Deletion(24h, servers_per_machine) {}
+  explicit LongRetention(uint32_t servers_per_machine = 1,
+                         uint32_t store_format = store::kSecondFormat)
+      : Deletion(24h, servers_per_machine, store_format) {}
 
   void block_backfills() {
     for (ServerNode* server : cluster.get_servers()) {
@@ -162,7 +166,13 @@ TEST_F(LongRetention, RestartWithoutOneLargeServerPurgesNothing) {
   EXPECT_THAT(list_values("/v1/deleted-disks", "name"), ElementsAre("old"));
 }
 
-TEST_F(LongRetention, TombstonesOfABackfillingServerPurgeNothing) {
+/// In format 1, a limit on the memory lets few tombstones fill a store.
+class LongRetentionInMemory : public LongRetention {
+ protected:
+  LongRetentionInMemory() : LongRetention(1, store::kFirstFormat) {}
+};
+
+TEST_F(LongRetentionInMemory, TombstonesOfABackfillingServerPurgeNothing) {
   add_deleted_disk({.name = "old"}, 4 * kMiB);
   SimDisk& disk = cluster.add_disk({.name = "empty", .size_bytes = kGiB});
   for (ServerNode* server : cluster.get_servers()) {

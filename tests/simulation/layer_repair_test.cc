@@ -23,6 +23,9 @@ constexpr ByteRange get_block(uint64_t index) { return {index * kUnitBytes, kUni
 /// The whole disk is written.
 class LayerRepair : public testing::Test {
  protected:
+  explicit LayerRepair(uint32_t store_format = store::kSecondFormat)
+      : cluster(kWholeDisk.length, store_format) {}
+
   void SetUp() override {
     cluster.get_network().heal_all();
     ASSERT_TRUE(disk->write_range(kWholeDisk));
@@ -99,7 +102,7 @@ class LayerRepair : public testing::Test {
     EXPECT_EQ(describe_garbage(cluster, disk->get_id(), {kMaxLayer}), "");
   }
 
-  SingleGroupCluster cluster{kWholeDisk.length};
+  SingleGroupCluster cluster;
   SimDisk* disk = &cluster.disk;
   SnapshotModel model{cluster};
   DeviceImage image;
@@ -108,6 +111,8 @@ class LayerRepair : public testing::Test {
 /// The data lies beneath the layer that `disk` writes to: in an ancestor if the parameter is true.
 class LayerAboveData : public LayerRepair, public testing::WithParamInterface<bool> {
  protected:
+  using LayerRepair::LayerRepair;
+
   void SetUp() override {
     LayerRepair::SetUp();
     SimSnapshot& snapshot = take_snapshot();
@@ -178,7 +183,13 @@ TEST_P(LayerAboveData, SweepKeepsTheDataBetweenTombstones) {
   expect_intact_disk();
 }
 
-TEST_P(LayerAboveData, ExcessTombstonesMergeOnlyWithoutGaps) {
+/// In format 1, a limit on the memory lets few tombstones take 1% of the capacity.
+class LayerAboveDataInMemory : public LayerAboveData {
+ protected:
+  LayerAboveDataInMemory() : LayerAboveData(store::kFirstFormat) {}
+};
+
+TEST_P(LayerAboveDataInMemory, ExcessTombstonesMergeOnlyWithoutGaps) {
   cluster.get_server(0).config.get_store_limits = [] {
     return StoreLimits{.memory_bytes = 256 * kKiB};
   };
@@ -193,6 +204,7 @@ TEST_P(LayerAboveData, ExcessTombstonesMergeOnlyWithoutGaps) {
 }
 
 INSTANTIATE_TEST_SUITE_P(IsClone, LayerAboveData, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(IsClone, LayerAboveDataInMemory, testing::Bool());
 
 TEST_F(LayerRepair, CollectedExtentIsNoRollbackToAReturningPartner) {
   const SimSnapshot& snapshot = take_snapshot();

@@ -10,8 +10,9 @@
 
 namespace flowdisk::sim {
 
-SingleGroupCluster::SingleGroupCluster(uint64_t disk_bytes)
-    : SimCluster({.layout = {.group_count = 1}}), disk(add_disk({.size_bytes = disk_bytes})) {
+SingleGroupCluster::SingleGroupCluster(uint64_t disk_bytes, uint32_t store_format)
+    : SimCluster(select_store_format(store_format, {.layout = {.group_count = 1}})),
+      disk(add_disk({.size_bytes = disk_bytes})) {
   EXPECT_TRUE(write_block());
   get_network().block_both_ways({"host-0", "manager-0"});
   run_for(3s);

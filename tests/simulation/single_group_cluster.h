@@ -3,8 +3,14 @@
 #include "protocol/client.pb.h"
 #include "protocol/peer.pb.h"
 #include "sim/cluster/cluster.h"
+#include "store/format.h"
 
 namespace flowdisk::sim {
+
+inline ClusterOptions select_store_format(uint32_t store_format, ClusterOptions options = {}) {
+  options.server.migrates_store = store_format == store::kSecondFormat;
+  return options;
+}
 
 /// A received frame. The messages that it does not carry are empty.
 struct Message {
@@ -21,7 +27,8 @@ class SingleGroupCluster : public SimCluster {
  public:
   static constexpr ByteRange kBlock{0, kUnitBytes};
 
-  explicit SingleGroupCluster(uint64_t disk_bytes = 64 * kKiB);
+  explicit SingleGroupCluster(uint64_t disk_bytes = 64 * kKiB,
+                              uint32_t store_format = store::kSecondFormat);
   ~SingleGroupCluster();
 
   /// A request that has no reply after 5 seconds stays pending.

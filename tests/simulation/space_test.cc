@@ -721,11 +721,11 @@ TEST(Space, AFailedServerIsDrainedOnlyOnceItCanBeRemoved) {
 
 constexpr uint64_t kIndexMemoryBytes = 256 * kKiB;
 
+/// Only format 1 takes memory for each extent.
 ClusterOptions limit_index_memory() {
-  return {.server_count = 3, .layout = {.group_count = 6}, .server = {.get_store_limits = [] {
-                                                             return StoreLimits{
-                                                                 .memory_bytes = kIndexMemoryBytes};
-                                                           }}};
+  ClusterOptions options{.server_count = 3, .layout = {.group_count = 6}};
+  options.server.get_store_limits = [] { return StoreLimits{.memory_bytes = kIndexMemoryBytes}; };
+  return select_store_format(store::kFirstFormat, options);
 }
 
 uint64_t get_index_bytes(SimCluster& cluster, size_t server) {
@@ -771,7 +771,7 @@ class SlowUnevenMemory : public testing::Test {
 };
 
 TEST_F(SlowUnevenMemory, GroupsStayOnTheServersWithMoreMemory) {
-  SimCluster cluster({.layout = {.group_count = 48}});
+  SimCluster cluster(select_store_format(store::kFirstFormat, {.layout = {.group_count = 48}}));
   EXPECT_EQ(fill_index(cluster, kSectorCount), kSectorCount);
   const uint32_t group_count = count_memberships(cluster.get_map(), 0);
   EXPECT_FALSE(cluster.wait_until(
@@ -788,7 +788,8 @@ TEST_F(SlowUnevenMemory, GroupsStayOnTheServersWithMoreMemory) {
 }
 
 TEST_F(SlowUnevenMemory, AFullPoolRebuildsOnTheServerWithLessMemory) {
-  SimCluster cluster({.server_count = 3, .layout = {.group_count = 48}});
+  SimCluster cluster(
+      select_store_format(store::kFirstFormat, {.server_count = 3, .layout = {.group_count = 48}}));
   EXPECT_LT(fill_index(cluster, kSectorCount), kSectorCount);
   cluster.get_server(2).crash();
   expect_intact_copies(cluster);
@@ -804,7 +805,7 @@ class TrimsDuringBackfill : public testing::TestWithParam<bool> {
   static ClusterOptions create_options() {
     ClusterOptions options{.server_count = 3, .layout = {.group_count = 1}};
     options.server.get_store_limits = [] { return StoreLimits{.memory_bytes = 64 * kKiB}; };
-    return options;
+    return select_store_format(store::kFirstFormat, options);
   }
 
   void SetUp() override {

@@ -15,6 +15,9 @@ using testing::IsEmpty;
 
 class StaleStore : public testing::Test {
  protected:
+  explicit StaleStore(uint32_t store_format = store::kSecondFormat)
+      : cluster(64 * kKiB, store_format) {}
+
   /// Ends a power loss of the pool without server 0.
   void start_without_partner(const DeviceImage& image) {
     cluster.crash_all_servers();
@@ -347,6 +350,8 @@ TEST_F(StaleStore, AdjacentTrimsOfHolesAreMergedWhileThePartnerIsDown) {
 
 class ScatteredTrims : public StaleStore {
  protected:
+  using StaleStore::StaleStore;
+
   /// Trims `trim_count` holes that adjoin no other, after a restart without server 0.
   void trim_holes(uint64_t trim_count) {
     SimDisk& disk = cluster.add_disk({.name = "zeroed", .host = 1, .size_bytes = kGiB});
@@ -423,7 +428,13 @@ TEST_F(ScatteredTrims, TakeNoSpaceAfterARestartOfAllNodesAndAWrite) {
   EXPECT_LT(get_usage().tombstone_bytes, kKiB);
 }
 
-TEST_F(ScatteredTrims, BeyondOnePercentHideNoRolledBackWriteOfAnAvailablePartner) {
+/// In format 1, a limit on the memory lets few tombstones take 1% of the capacity.
+class ScatteredTrimsInMemory : public ScatteredTrims {
+ protected:
+  ScatteredTrimsInMemory() : ScatteredTrims(store::kFirstFormat) {}
+};
+
+TEST_F(ScatteredTrimsInMemory, BeyondOnePercentHideNoRolledBackWriteOfAnAvailablePartner) {
   server.config.get_store_limits = [] { return StoreLimits{.memory_bytes = 256 * kKiB}; };
   SimDisk& disk = cluster.add_disk({.name = "zeroed", .host = 1, .size_bytes = kMiB});
   const auto trim_sectors = [&](uint64_t start) {

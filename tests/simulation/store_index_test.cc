@@ -6,6 +6,7 @@
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/stored_data.h"
 #include "simulation/host_support.h"
+#include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -14,7 +15,6 @@ namespace {
 using testing::IsEmpty;
 
 ClusterOptions use_small_cache(ClusterOptions options, uint64_t cache_bytes) {
-  options.server.migrates_store = true;
   options.server.index_options = {.cache_bytes = cache_bytes,
                                   .max_checkpoint_interval_bytes = 8 * kMiB};
   return options;
@@ -139,8 +139,8 @@ int64_t count_migrated_servers(SimCluster& cluster) {
   });
 }
 
-TEST(StoreMigration, IsOffByDefaultAndRunsBesideWrites) {
-  SimCluster cluster(ClusterOptions{});
+TEST(StoreMigration, RunsBesideWrites) {
+  SimCluster cluster(select_store_format(store::kFirstFormat));
   SimDisk& disk = cluster.add_disk({.size_bytes = 8 * kMiB});
   write_blocks(cluster, disk, kUnitBytes);
   disk.start_workload({.rate = 200, .write_share = 0.5});
@@ -156,7 +156,7 @@ TEST(StoreMigration, IsOffByDefaultAndRunsBesideWrites) {
 }
 
 TEST(StoreMigration, WaitsUntilTheUpgradeIsFinalized) {
-  SimCluster cluster(ClusterOptions{});
+  SimCluster cluster(select_store_format(store::kFirstFormat));
   const auto set_pool_version = [&](PoolVersion version) {
     pb::ClusterMap map = advance_epoch(cluster.get_map());
     map.set_pool_version(version);

@@ -197,7 +197,6 @@ TEST(ClusterEdits, AreRefusedIfNoPoolCanApplyThem) {
       HasSubstr("'server-0' cannot rebuild a new device"));
   EXPECT_THAT(get_refusal({{"= 48", "= 96"}}), HasSubstr("group_count = 96"));
   EXPECT_THAT(get_refusal({{"= 48", R"(= 48, stripe_size = "128K")"}}), HasSubstr("stripe_size"));
-  EXPECT_THAT(get_refusal({{"= 48", "= 48, store_format = 2"}}), HasSubstr("store_format = 2"));
   EXPECT_THAT(get_refusal({{"{a,b,c}", "{a,d,e}"}}), HasSubstr("only 1 of 3 members"));
   EXPECT_THAT(get_refusal({{"{a,b,c}", "{a,b:2379,c:2379}"}}), HasSubstr("etcd: 1 of 3 nodes"));
   EXPECT_THAT(get_refusal({{R"("m")", R"("m2")"}}), HasSubstr("manager: 0 of 1 nodes"));

@@ -15,12 +15,10 @@ std::function<Duration()> bind_busy_time(const SimProcess& process) {
   };
 }
 
-/// tests/simulation/CMakeLists.txt runs some tests again with this variable. The value "cached"
-/// keeps the index's options, for tests whose rates leave no room for cache misses.
+/// tests/simulation/CMakeLists.txt runs some tests again with each of these variables.
 void apply_test_format(ServerConfig& config) {
-  const char* const mode = std::getenv("FLOWDISK_TEST_SECOND_FORMAT");
-  config.migrates_store |= mode != nullptr;
-  if (mode == nullptr || std::string_view(mode) == "cached") {
+  config.migrates_store &= std::getenv("FLOWDISK_TEST_FIRST_FORMAT") == nullptr;
+  if (std::getenv("FLOWDISK_TEST_TINY_CACHE") == nullptr) {
     return;
   }
   config.index_options = {.cache_bytes = 16 * kKiB, .max_checkpoint_interval_bytes = 256 * kKiB};

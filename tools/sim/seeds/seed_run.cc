@@ -75,10 +75,10 @@ ClusterOptions choose_cluster(Random& random, uint64_t seed) {
 
 ClusterOptions choose_index(ClusterOptions options, uint64_t seed) {
   if (seed < kFirstIndexSeed) {
+    options.server.migrates_store = seed % 3 != 0;
     return options;
   }
   Random random(options.seed);
-  options.server.migrates_store = true;
   if (random.generate_bool(0.6)) {
     const SlowIndexOptions slow_index{
         .miss_probability = random.generate_fraction(),

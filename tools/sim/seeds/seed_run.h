@@ -17,8 +17,8 @@ inline constexpr uint64_t kFirstRetentionSeed = 30'000'000;
 /// From this seed on, the pool is large enough for neighbors, and etcd takes time per call.
 inline constexpr uint64_t kFirstLargePoolSeed = 2'000'000'000;
 
-/// From this seed on, the stores have format 2, mostly with a tiny cache. Half of them have
-/// live migrations.
+/// Below this seed, the stores of every third seed keep format 1. From it on, most have a tiny
+/// cache, and half of the seeds have live migrations.
 inline constexpr uint64_t kFirstIndexSeed = 1'000'000'000;
 
 /// In each period of seeds, those from this offset on have planned restarts.

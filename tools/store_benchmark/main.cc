@@ -36,7 +36,8 @@ struct Options {
   double warmup_passes = 2;
   double measured_passes = 1;
   uint64_t cache_bytes = 0;
-  bool migrates = false;
+  bool keeps_first_format = false;
+  bool converts = false;
   bool is_sequential = false;
   bool fills_sequentially = false;
   bool fills_in_order = false;
@@ -76,6 +77,9 @@ class Benchmark {
     const auto overwrite = [this](Task on_done) { put_block(choose_block(), std::move(on_done)); };
     const uint64_t measured_count = options_.measured_passes * block_count_;
     run_phase("warm-up", options_.warmup_passes * block_count_, Options().depth, overwrite);
+    if (options_.converts) {
+      convert_store();
+    }
     run_phase("overwrite", measured_count, options_.depth, overwrite);
     print_memory();
     storage_.drop_next_superblock_write([this] { remaining_count_ = 0; });
@@ -121,7 +125,7 @@ class Benchmark {
         {.on_failure = [](const Error& error) { throw std::runtime_error(error.message); }},
         [this](Result<std::unique_ptr<BlockStore>> store) {
           store_ = get_or_throw(std::move(store));
-          if (options_.migrates) {
+          if (permits_migration_) {
             store_->permit_migration();
           }
           loop_->stop();
@@ -165,6 +169,20 @@ class Benchmark {
     fmt::print("stored        {:.2f} GiB: {:.1f}% of the capacity, {:.1f}% of the file\n",
                static_cast<double>(data_bytes) / kGiB, 100 * usage.get_used_share(),
                100.0 * data_bytes / options_.storage_bytes);
+    print_memory();
+  }
+
+  /// Overwrites until the store has format 2 and no urgent maintenance.
+  void convert_store() {
+    permits_migration_ = true;
+    store_->permit_migration();
+    run_phase("convert", UINT64_MAX, options_.depth, [this](Task on_done) {
+      if (store_->get_index_status().format_version == store::kSecondFormat &&
+          store_->get_maintenance_need() != MaintenanceNeed::kUrgent) {
+        remaining_count_ = 0;
+      }
+      put_block(choose_block(), std::move(on_done));
+    });
     print_memory();
   }
 
@@ -260,9 +278,10 @@ class Benchmark {
     start_request_ = std::move(start_request);
     latencies_.clear();
     completed_count_ = 0;
-    max_step_seconds_ = 0;
+    max_round_seconds_ = 0;
     const StorageCounters before = storage_.get_counters();
     const double cpu_start = get_cpu_seconds();
+    round_start_seconds_ = cpu_start;
     const Time start = std::chrono::steady_clock::now();
     loop_->post([this] { start_work(); });
     loop_->run();
@@ -274,13 +293,14 @@ class Benchmark {
     std::ranges::sort(latencies_);
     fmt::print(
         "{:13} {:7.0f} IOPS, CPU {:5.2f} us, p50 {:5} us, p99 {:5} us, device operations {:.2f} "
-        "({:.3f} reads), amplification: write {:.2f}, read {:.2f}, longest step {:.1f} ms\n",
+        "({:.3f} reads), amplification: write {:.2f}, read {:.2f}, longest round {:.1f} ms, {:.0f} "
+        "s\n",
         name, count / seconds, 1e6 * cpu_seconds / count, latencies_[latencies_.size() / 2] / 1us,
         latencies_[latencies_.size() * 99 / 100] / 1us,
         (after.operation_count - before.operation_count) / count,
         (after.read_count - before.read_count) / count,
         (after.written_bytes - before.written_bytes) / request_bytes,
-        (after.read_bytes - before.read_bytes) / request_bytes, 1e3 * max_step_seconds_);
+        (after.read_bytes - before.read_bytes) / request_bytes, 1e3 * max_round_seconds_, seconds);
   }
 
   void start_work() {
@@ -289,6 +309,9 @@ class Benchmark {
       --remaining_count_;
       ++pending_count_;
       start_request_([this, start = loop_->now()] {
+        if (completed_count_ % depth_ == 0) {
+          finish_round();
+        }
         if (completed_count_++ < kMaxLatencyCount) {
           latencies_.push_back(loop_->now() - start);
         }
@@ -300,16 +323,20 @@ class Benchmark {
     }
     while (step_count_ < get_max_step_count()) {
       ++step_count_;
-      const double cpu_start = get_cpu_seconds();
       store_->run_maintenance_step([this](MaintenanceCost) {
         --step_count_;
         start_work();
       });
-      max_step_seconds_ = std::max(max_step_seconds_, get_cpu_seconds() - cpu_start);
     }
     if (remaining_count_ > 0 && pending_count_ == 0 && step_count_ == 0) {
       throw std::runtime_error("the store is full: lower --fill or --data");
     }
+  }
+
+  void finish_round() {
+    const double cpu_seconds = get_cpu_seconds();
+    max_round_seconds_ = std::max(max_round_seconds_, cpu_seconds - round_start_seconds_);
+    round_start_seconds_ = cpu_seconds;
   }
 
   int get_max_step_count() const {
@@ -333,6 +360,7 @@ class Benchmark {
   uint64_t request_bytes_ = options_.block_bytes;
   uint64_t last_sequence_ = 0;
   int step_count_ = 0;
+  bool permits_migration_ = !options_.keeps_first_format && !options_.converts;
 
   // The current phase.
   Callback<void(Task)> start_request_;
@@ -340,8 +368,9 @@ class Benchmark {
   uint64_t remaining_count_ = 0;
   uint64_t pending_count_ = 0;
   uint64_t completed_count_ = 0;
-  /// The CPU time for which a call of `run_maintenance_step` blocked the loop.
-  double max_step_seconds_ = 0;
+  /// A *round* completes `depth_` requests. Its CPU time includes all maintenance in between.
+  double max_round_seconds_ = 0;
+  double round_start_seconds_ = 0;
   std::vector<Duration> latencies_;
 };
 
@@ -375,7 +404,9 @@ int run_program(int argument_count, char** arguments) {
       ->check(CLI::Range(0.0, 1000.0));
   app.add_option("--cache", options.cache_bytes, "The cache of format 2; 0 selects the default")
       ->transform(as_size);
-  app.add_flag("--second-format", options.migrates, "Keep the index on the device");
+  app.add_flag("--first-format", options.keeps_first_format, "Keep the index in memory");
+  app.add_flag("--convert", options.converts, "Convert format 1 to format 2 after the warm-up")
+      ->excludes("--first-format");
   app.add_flag("--sequential", options.is_sequential, "Overwrite and read the blocks in order");
   app.add_flag("--sequential-fill", options.fills_sequentially,
                "Fill in order, in writes of 64 KiB");

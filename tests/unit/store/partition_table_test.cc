@@ -5,13 +5,16 @@
 namespace flowdisk::store {
 namespace {
 
-TEST(IndexPartitions, AnEncodingTakesBoundedStepsAndIgnoresLaterChanges) {
+/// The parameter is true for the encoding of a base.
+using IndexPartitions = testing::TestWithParam<bool>;
+
+TEST_P(IndexPartitions, AnEncodingTakesBoundedStepsAndIgnoresLaterChanges) {
   constexpr DiskId kDiskCount = 10;
   PartitionTable table;
   for (DiskId disk = 0; disk < kDiskCount; ++disk) {
     ASSERT_TRUE(table.change_totals(table.create_partition({0, disk}), 0, {1, kUnitBytes}));
   }
-  table.start_encoding();
+  ASSERT_EQ(table.start_encoding(/*min_change_count=*/GetParam() ? 1 : 100), GetParam());
   ASSERT_FALSE(table.continue_encoding(4));
   for (const DiskId disk : {0, 5}) {
     ASSERT_TRUE(table.change_totals(*table.find_partition({0, disk}), 1, {1, kUnitBytes}));
@@ -25,8 +28,8 @@ TEST(IndexPartitions, AnEncodingTakesBoundedStepsAndIgnoresLaterChanges) {
   const ByteWriter encoding = table.continue_encoding(4).value();
 
   PartitionTable decoded;
-  ByteReader reader(encoding.get_bytes());
-  ASSERT_TRUE(decoded.decode(reader));
+  ByteReader reader(GetParam() ? PartitionTable::kNoChanges : encoding.get_bytes());
+  ASSERT_TRUE(decoded.decode(GetParam() ? encoding.get_bytes() : ByteSpan(), reader));
   EXPECT_EQ(decoded.get_next_id(), kDiskCount);
   EXPECT_EQ(decoded.get_entry_count(), kDiskCount);
   for (DiskId disk = 0; disk < kDiskCount; ++disk) {
@@ -35,6 +38,25 @@ TEST(IndexPartitions, AnEncodingTakesBoundedStepsAndIgnoresLaterChanges) {
     EXPECT_EQ(partition->id, disk);
     EXPECT_EQ(partition->max_tombstone_version, Version());
   }
+}
+
+INSTANTIATE_TEST_SUITE_P(, IndexPartitions, testing::Bool());
+
+TEST(IndexPartitionBase, IsReplacedOnceTheChangesHaveCostAsMuch) {
+  PartitionTable table;
+  for (DiskId disk = 0; disk < 100; ++disk) {
+    ASSERT_TRUE(table.change_totals(table.create_partition({0, disk}), 0, {1, kUnitBytes}));
+  }
+  std::vector<bool> are_bases;
+  for (DiskId disk = 0; disk < 60;) {
+    are_bases.push_back(table.start_encoding(/*min_change_count=*/5));
+    ASSERT_TRUE(table.continue_encoding(1000));
+    for (const DiskId end = disk + 10; disk < end; ++disk) {
+      ASSERT_TRUE(table.change_totals(*table.find_partition({0, disk}), 0, {1, kUnitBytes}));
+    }
+  }
+  // 10 + 20 + 30 + 40 changes reach the 100 partitions.
+  EXPECT_EQ(are_bases, (std::vector<bool>{true, false, false, false, true, false}));
 }
 
 }  // namespace

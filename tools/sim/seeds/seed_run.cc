@@ -93,6 +93,10 @@ ClusterOptions choose_index(ClusterOptions options, uint64_t seed) {
         .cache_bytes = uint64_t{1} << random.generate_between(10, 16),
         .max_checkpoint_interval_bytes = 128 * kKiB << random.generate_below(4),
         .node_limits = random.generate_bool(0.5) ? NodeLimits{16, 3} : NodeLimits()};
+    if (random.generate_bool(0.5)) {
+      options.server.index_options.min_base_change_count = random.generate_between(1, 8);
+      options.server.index_options.carry_step_leaf_count = 1;
+    }
   }
   return options;
 }

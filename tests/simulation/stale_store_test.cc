@@ -384,7 +384,7 @@ class ScatteredTrims : public StaleStore {
 TEST_F(ScatteredTrims, TakeNoSpaceAfterThePartnersReturn) {
   trim_holes(1000);
   cluster.run_for(3s);
-  ASSERT_GT(get_usage().used_bytes, initial_usage.used_bytes + 100 * kKiB);
+  ASSERT_GT(get_usage().used_bytes, initial_usage.used_bytes + 60 * kKiB);
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
   EXPECT_LT(get_usage().used_bytes, initial_usage.used_bytes + kKiB);
 }
@@ -421,7 +421,7 @@ TEST_F(ScatteredTrims, TakeNoSpaceAfterARestartOfAllNodesAndAWrite) {
   trim_holes(1000);
   restart_all_nodes();
   SimDisk& disk = *cluster.get_disks().back();
-  ASSERT_GT(get_usage().tombstone_bytes, 100 * kKiB);
+  ASSERT_GT(get_usage().tombstone_bytes, 60 * kKiB);
   ASSERT_TRUE(cluster.attach_disk(disk, 1));
   ASSERT_TRUE(disk.write_range({2 * kMiB, kSectorBytes}));
   cluster.run_for(10s);

@@ -37,8 +37,11 @@ def sleep_until(unix_time: float) -> None:
 
 
 class ScenarioLoad:
-    def __init__(self, cluster: Cluster, scenario_text: str, host_count: int) -> None:
-        """Creates and attaches the scenario's disks."""
+    def __init__(
+        self, cluster: Cluster, scenario_text: str, host_count: int, thread_count: int = 1
+    ) -> None:
+        """Creates and attaches the scenario's disks. `thread_count` is that of each host's load."""
+        self.thread_count = thread_count
         self.cluster = cluster
         self.hosts = [f"host-{index}" for index in range(host_count)]
         self.scenario = cluster.directory / "scenario.toml"
@@ -55,6 +58,7 @@ class ScenarioLoad:
         for host in self.hosts:
             command = [LOAD_PROGRAM, "generate", *self.arguments, f"--start={start_time}"]
             command += [f"--host={host}", f"--output={self.cluster.directory}/{host}.json.gz"]
+            command += [f"--threads={self.thread_count}"]
             command += [f"--socket-directory={socket_directory.format(name=host)}"]
             self.processes.append(subprocess.Popen(command, stdout=subprocess.DEVNULL))
 

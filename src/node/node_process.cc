@@ -53,9 +53,10 @@ Duration read_thread_cpu_time() {
 }
 
 constexpr int kSecretBytes = 32;
-/// A host's cores belong to its VMs, so its agent uses I/O threads only when it is saturated, and
-/// only for transfers that take longer than the wake-ups that they add.
-constexpr OffloadThreshold kHostOffloadThreshold{.utilization = 0.97, .transfer_duration = 120us};
+/// An agent's few deep connections move in batches, so its loop limits the rate long before it is
+/// saturated. Further threads only take cores from the VMs. See journal/agent-speed.md.
+constexpr OffloadThreshold kHostOffloadThreshold{.utilization = 0.5};
+constexpr uint32_t kMaxHostThreadCount = 3;
 
 std::string generate_secret() {
   std::string secret(kSecretBytes, '\0');
@@ -136,6 +137,9 @@ class NodeProcess {
     } else if (self_.role == NodeRole::kManager) {
       // Waking a thread costs more than a control message does (journal/manager-control-loop.md).
       network_config.io_thread_count = 0;
+    } else if (self_.role == NodeRole::kHost) {
+      network_config.io_thread_count =
+          std::min(network_config.io_thread_count, kMaxHostThreadCount);
     }
     if (self_.role == NodeRole::kHost) {
       network_config.offload_threshold = kHostOffloadThreshold;

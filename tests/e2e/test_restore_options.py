@@ -43,6 +43,11 @@ def test_restore_finds_servers_at_new_addresses(start_cluster, tmp_path, moves_e
     options = []
     if moves_every_server:
         options.append("--server-address=server-1=" + change_addresses(cluster, "server-1"))
+    else:
+        # The restore takes the new address from server-1, which has read it once it has joined.
+        cluster.control("stop", "server-1")
+        cluster.control("start", "server-1")
+        cluster.run("wait")
     cluster.control("stop", "manager-0")
     erase_etcd(cluster)
     cluster.run("metadata", "restore", tmp_path / "backup.json", *options)

@@ -76,6 +76,8 @@ TEST_P(SlowQosFairness, BurstsAndReconnectsGainNothing) {
   }
   const check::Period period{start, pool.get_seconds()};
   EXPECT_THAT(list_relative_shares(period), testing::Each(testing::Le(1.1)));
+  // The requests of closed connections must not make each reply miss its connection.
+  EXPECT_LT(pool.get_longest_stall(), 1);
   pool.expect_promises(period);
 }
 

@@ -10,7 +10,8 @@
 namespace flowdisk::host {
 namespace {
 
-/// That of the servers' records, so a server that answers at the second tick has recorded a write.
+/// That of the servers' records, so the answer to the first probe usually covers a write. A silent
+/// failure is noticed at the third tick at the latest.
 constexpr Duration kTickInterval = 250ms;
 // The last writes of a draining owner must reach its successor during the wait for the leases.
 static_assert(4 * kTickInterval <= kReadLeaseWait);
@@ -69,8 +70,20 @@ std::vector<ReplayRecord> ReplayHandover::list_at_risk_records() {
   return log_->list_at_risk_records(map, [&](ServerId server) {
     const ServerState& state = context_.pool.get_server_state(server);
     return state.route == RouteKind::kNone || state.is_unresponsive ||
-           !map->servers(static_cast<int>(server)).is_up();
+           !map->servers(static_cast<int>(server)).is_up() || silent_servers_.contains(server);
   });
+}
+
+// An idle host would otherwise need seconds to notice that these servers have lost their power.
+void ReplayHandover::probe_servers() {
+  silent_servers_.clear();
+  if (const pb::ClusterMap* map = context_.pool.get_map()) {
+    for (const ServerId server : log_->list_unrecorded_servers(*map)) {
+      if (!context_.pool.probe_server(server, kTickInterval)) {
+        silent_servers_.insert(server);
+      }
+    }
+  }
 }
 
 void ReplayHandover::report_writes() {
@@ -158,10 +171,7 @@ void ReplayHandover::import_batch(const pb::ReleasedWrites& batch) {
 void ReplayHandover::handle_tick() {
   tick_timer_.start_after(kTickInterval);
   log_->restore_persistent_copy();
-  // An idle host would need seconds to notice that these servers have lost their power.
-  for (const ServerId server : log_->take_recent_servers()) {
-    context_.pool.probe_server(server);
-  }
+  probe_servers();
   report_writes();
   const std::vector<ReplayRecord> records = list_at_risk_records();
   if (encode_records(records) == at_risk_writes_ && unsent_acknowledgements_.empty()) {

@@ -45,6 +45,7 @@ class ReplayHandover {
   };
 
   std::vector<ReplayRecord> list_at_risk_records();
+  void probe_servers();
   void report_disk(DiskId disk, std::vector<ReplayRecord> records, bool is_at_risk);
   void handle_tick();
 
@@ -55,6 +56,8 @@ class ReplayHandover {
   absl::btree_map<DiskId, Report> reports_;
   /// Of the imported batches. Sent once the state file has those that are not replayed yet.
   std::vector<pb::ControlMessage> unsent_acknowledgements_;
+  /// They have left a probe unanswered for a whole tick.
+  absl::flat_hash_set<ServerId> silent_servers_;
   std::string at_risk_writes_;
   Timer tick_timer_{context_.loop, [this] { handle_tick(); }};
 };

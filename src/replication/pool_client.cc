@@ -48,8 +48,8 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
 
   ReplayLog* get_replay_log() override { return &pool_.replay_log; }
 
-  void probe_server(ServerId server) override {
-    pool_.links[server]->get_routes().ping_idle_routes(kPingDelay);
+  bool probe_server(ServerId server, Duration min_silence) override {
+    return pool_.links[server]->get_routes().probe_server(min_silence);
   }
 
   void start_replays() override {
@@ -80,6 +80,10 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
       next_map_source_ = server;
       map_timer_.start_soon();
     }
+  }
+
+  void handle_recorded_position(ServerId server, uint64_t incarnation, uint64_t sequence) override {
+    pool_.replay_log.raise_recorded_position(server, incarnation, sequence);
   }
 
   /// Asks the servers that have a newer map in turn, until one answers.

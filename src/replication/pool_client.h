@@ -260,8 +260,9 @@ class PoolClient {
   virtual ReplayLog* get_replay_log() { return nullptr; }
   /// Makes the open sessions replay the writes that were imported into that log.
   virtual void start_replays() {}
-  /// Pings `server` unless it has just answered, so that `get_server_state` shows a silent failure.
-  virtual void probe_server(ServerId /*server*/) {}
+  /// Pings `server` unless it has sent a frame within `min_silence`. Returns false if it has sent
+  /// none since an earlier such ping.
+  virtual bool probe_server(ServerId /*server*/, Duration /*min_silence*/) { return true; }
   /// Allowed before the map is known. At most one session per disk; each is destroyed before the
   /// client.
   virtual std::unique_ptr<DiskSession> open_session(SessionOptions options) = 0;

@@ -85,6 +85,13 @@ Copy ReplayLog::record_reply(const pb::ClusterMap& map, const pb::Member& member
           .durable_sequence = position.durable_sequence};
 }
 
+void ReplayLog::raise_recorded_position(ServerId server, uint64_t incarnation, uint64_t sequence) {
+  if (server < recorded_positions_.size() &&
+      recorded_positions_[server].incarnation == incarnation) {
+    recorded_positions_[server].sequence = std::max(recorded_positions_[server].sequence, sequence);
+  }
+}
+
 void ReplayLog::add_write(LoggedWrite write) {
   if (writes_.size() >= prune_count_) {
     prune_writes();
@@ -92,14 +99,22 @@ void ReplayLog::add_write(LoggedWrite write) {
   // The new slot is valid before the old one is freed.
   write.slot = records_.store_record(write.record);
   writes_.push_back(std::move(write));
-  recent_call_count_ = 0;
 }
 
-std::vector<ServerId> ReplayLog::take_recent_servers() {
+std::vector<ServerId> ReplayLog::list_unrecorded_servers(const pb::ClusterMap& map) {
+  prune_writes();
+  std::vector<bool> is_listed(map.servers_size());
+  for (const LoggedWrite& write : writes_) {
+    // A settled copy counts too, because it vouches for the other one while its process runs.
+    for (const Copy& copy : write.copies) {
+      is_listed[copy.server] = is_listed[copy.server] || !has_restarted(map, copy);
+    }
+  }
   std::vector<ServerId> servers;
-  if (recent_call_count_ < 2 && !writes_.empty()) {
-    ++recent_call_count_;
-    std::ranges::transform(writes_.back().copies, std::back_inserter(servers), &Copy::server);
+  for (ServerId server = 0; server < is_listed.size(); ++server) {
+    if (is_listed[server] && map.servers(static_cast<int>(server)).is_up()) {
+      servers.push_back(server);
+    }
   }
   return servers;
 }

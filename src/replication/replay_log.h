@@ -50,6 +50,8 @@ class ReplayLog {
   /// Records a reply of `member`, and returns its copy. `map` has the group epoch of that reply.
   LoggedWrite::Copy record_reply(const pb::ClusterMap& map, const pb::Member& member,
                                  WritePosition position);
+  /// Does nothing unless `incarnation` is that of the latest `record_reply` of `server`.
+  void raise_recorded_position(ServerId server, uint64_t incarnation, uint64_t sequence);
   void add_write(LoggedWrite write);
   /// Finds the writes that need a replay. Precedes the first request under `map`.
   void handle_map(const pb::ClusterMap& map);
@@ -70,8 +72,9 @@ class ReplayLog {
   /// restart. `map` may be null.
   std::vector<ReplayRecord> list_at_risk_records(const pb::ClusterMap* map,
                                                  absl::FunctionRef<bool(ServerId)> has_failed);
-  /// Returns the servers of the newest write, in the first two calls after it was added.
-  std::vector<ServerId> take_recent_servers();
+  /// Drops the writes that etcd covers. Returns the server processes in `map` that have
+  /// acknowledged one of the others, ascending.
+  std::vector<ServerId> list_unrecorded_servers(const pb::ClusterMap& map);
   /// See `ReplayRecordTable::restore_copy`.
   void restore_persistent_copy() { records_.restore_copy(); }
   size_t get_write_count() const { return writes_.size(); }
@@ -95,7 +98,6 @@ class ReplayLog {
   absl::flat_hash_set<DiskId> suspect_disks_;
   /// False only if no write is at risk as long as every up server is reachable.
   bool may_have_risk_ = true;
-  int recent_call_count_ = 0;
   /// The size of `writes_` at which it is pruned next.
   size_t prune_count_ = kMinPruneCount;
 };

@@ -229,6 +229,16 @@ bool RouteSet::ping_hop(const FirstHop& hop) {
   return has_pinged_hop;
 }
 
+bool RouteSet::probe_server(Duration min_silence) {
+  if (frame_time_ > loop_.now() - min_silence) {
+    return true;
+  }
+  if (Route* best = get_best_route()) {
+    ping_idle_route(*best, 0s);
+  }
+  return !std::exchange(is_probe_pending_, true);
+}
+
 bool RouteSet::open_standby() {
   if (!has_had_io_ || !routes_[home_path_].is_responsive() ||
       std::ranges::all_of(get_direct_routes(),
@@ -577,6 +587,7 @@ void RouteSet::send_ping(Route& route) {
 
 Result<> RouteSet::handle_frame(Route& route, Frame& frame) {
   const Time now = loop_.now();
+  is_probe_pending_ = false;
   if (std::exchange(frame_time_, now) <= now - kMaxLeaseSilence) {
     silence_end_time_ = now;
   }

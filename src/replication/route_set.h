@@ -70,6 +70,8 @@ class RouteSet {
   bool ping_oldest_route(Duration min_idle_time);
   /// Pings all priority routes if one uses `hop`. Returns true if that one was not skipped.
   bool ping_hop(const FirstHop& hop);
+  /// See `PoolClient::probe_server`. Uses the best route only.
+  bool probe_server(Duration min_silence);
   /// Opens the other path of a server that has had I/O, so that a failover needs no handshake.
   /// Returns false if that is unnecessary.
   bool open_standby();
@@ -138,6 +140,8 @@ class RouteSet {
   /// The time of the latest frame on any route, and of the latest one that ended a silence.
   Time frame_time_ = Time::min();
   Time silence_end_time_ = Time::min();
+  /// No frame has arrived since `probe_server` found the server silent.
+  bool is_probe_pending_ = false;
   const ServerId server_;
   Callbacks callbacks_;
   ServerDescription description_;

@@ -32,6 +32,8 @@ class ServerLink {
     virtual ~Observer() = default;
     /// The server answered a request or a ping.
     virtual void handle_reply(ServerId server, Epoch map_epoch) = 0;
+    virtual void handle_recorded_position(ServerId server, uint64_t incarnation,
+                                          uint64_t sequence) = 0;
     virtual Result<> handle_map_reply(const pb::MapReply& reply) = 0;
     virtual void handle_policy_demands(const pb::PolicyDemands& demands) = 0;
     /// `ServerState::route` has changed.

@@ -54,6 +54,21 @@ TEST_P(IdleHost, ExchangesEightFramesPerSecondWithAnyNumberOfServers) {
   EXPECT_THAT(measure_frame_rate(cluster, 5s), testing::AllOf(testing::Ge(8), testing::Lt(8.5)));
 }
 
+TEST_P(IdleHost, PingsTheServersOfAWriteOnlyUntilEtcdHasTheirPositions) {
+  SimCluster cluster({.server_count = GetParam(), .host_count = 1});
+  SimDisk& disk = cluster.add_disk();
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  cluster.run_for(2s);
+  cluster.get_metadata().set_available(false);
+  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+  cluster.run_for(2s);
+  // Each of the two servers gets two pings per second.
+  EXPECT_NEAR(measure_frame_rate(cluster, 5s), 8 + 2 * 2 * 2, 0.5);
+  cluster.get_metadata().set_available(true);
+  cluster.run_for(5s);
+  EXPECT_LT(measure_frame_rate(cluster, 5s), 8.5);
+}
+
 INSTANTIATE_TEST_SUITE_P(Servers, IdleHost, testing::Values(8, 32));
 
 TEST(IdleConnections, SurviveTheServersSweepWithoutAFrame) {

@@ -57,8 +57,21 @@ class ReplayLogLoss : public testing::Test {
     }
   }
 
+  /// Leaves the servers of `kBlock` down. A running server would record its peers' positions.
+  void restart_other_servers_and_etcd() {
+    for (ServerNode* server : cluster.get_servers()) {
+      server->crash(CrashKind::kPowerLoss);
+    }
+    cluster.get_metadata().set_available(true);
+    for (ServerId server = 0; server < cluster.get_servers().size(); ++server) {
+      if (std::ranges::count(servers, server) == 0) {
+        cluster.get_server(server).start();
+      }
+    }
+  }
+
   /// Starts one server of `kBlock` from `image`, and reads while its partner is down.
-  void expect_no_stale_read(std::string_view bug_id) {
+  void read_after_rollback() {
     ServerNode& server = cluster.get_server(servers[1]);
     server.device.restore_image(image);
     server.start();
@@ -66,7 +79,6 @@ class ReplayLogLoss : public testing::Test {
     ASSERT_TRUE(disk.read_range(kOtherBlock, 10s));
     ASSERT_THAT(cluster.list_safety_violations(), IsEmpty());
     disk.read_range(kBlock, 5s);
-    expect_unless_open_bug(bug_id, cluster.list_safety_violations(), IsEmpty());
   }
 
   SimCluster cluster{{.server_count = 16, .host_count = 1}};
@@ -86,7 +98,8 @@ TEST_F(ReplayLogLoss, AgentRestartsAtOnceWithAFullSocketDirectory) {
   ASSERT_TRUE(disk.write_range(kBlock));
   crash_servers();
   host.restart();
-  expect_no_stale_read("STALE-23");
+  read_after_rollback();
+  expect_unless_open_bug("STALE-23", cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST_F(ReplayLogLoss, AgentLosesTheReplayFileWithAnUnwritableStateFile) {
@@ -97,7 +110,8 @@ TEST_F(ReplayLogLoss, AgentLosesTheReplayFileWithAnUnwritableStateFile) {
   host.crash();
   host.delete_replay_file();
   host.start();
-  expect_no_stale_read("STALE-23");
+  read_after_rollback();
+  expect_unless_open_bug("STALE-23", cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST_F(ReplayLogLoss, SlowOverflowDuringAnOutageOfEtcd) {
@@ -115,17 +129,9 @@ TEST_F(ReplayLogLoss, SlowOverflowDuringAnOutageOfEtcd) {
     }
     ASSERT_TRUE(cluster.wait_until([&] { return completed_count == target_count; }));
   }
-  // A running server would record the positions of its peers.
-  for (ServerNode* server : cluster.get_servers()) {
-    server->crash(CrashKind::kPowerLoss);
-  }
-  cluster.get_metadata().set_available(true);
-  for (ServerId server = 0; server < cluster.get_servers().size(); ++server) {
-    if (std::ranges::count(servers, server) == 0) {
-      cluster.get_server(server).start();
-    }
-  }
-  expect_no_stale_read("STALE-23");
+  restart_other_servers_and_etcd();
+  read_after_rollback();
+  expect_unless_open_bug("STALE-23", cluster.list_safety_violations(), IsEmpty());
 }
 
 /// The parameter shifts the writes against the host's tick of 250 ms, in milliseconds.
@@ -138,7 +144,34 @@ TEST_P(EarlierWrite, SurvivesAPowerLossOfTheHostOneSecondAfterItsServers) {
   crash_servers();
   cluster.run_for(1s);
   host.restart(CrashKind::kPowerLoss);
-  expect_no_stale_read("STALE-24");
+  read_after_rollback();
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_P(EarlierWrite, SurvivesIfThePartnerFailsAfterItsPing) {
+  cluster.run_for(GetParam() * 1ms);
+  ASSERT_TRUE(disk.write_range(kBlock));
+  ASSERT_TRUE(disk.write_range(find_disjoint_block()));
+  cluster.get_server(servers[1]).crash(CrashKind::kPowerLoss);
+  cluster.run_for(600ms);
+  cluster.get_server(servers[0]).crash(CrashKind::kPowerLoss);
+  cluster.run_for(1s);
+  host.restart(CrashKind::kPowerLoss);
+  read_after_rollback();
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_P(EarlierWrite, SurvivesIfItsServersFailLaterInAnOutageOfEtcd) {
+  cluster.run_for(GetParam() * 1ms);
+  cluster.get_metadata().set_available(false);
+  ASSERT_TRUE(disk.write_range(kBlock));
+  cluster.run_for(1s);
+  crash_servers();
+  cluster.run_for(1s);
+  host.restart(CrashKind::kPowerLoss);
+  restart_other_servers_and_etcd();
+  read_after_rollback();
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(TickPhases, EarlierWrite, testing::Range(0, 250, 50));

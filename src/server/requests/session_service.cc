@@ -144,6 +144,11 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
   if (connection.channel->get_peer().role != Role::kHost) {
     reply.mutable_notice()->set_server_name(context.maps.get_own_entry().name());
   }
+  if (is_upgrade_finalized(context.maps.get_map())) {
+    reply.mutable_notice()->set_recorded_sequence(
+        context.positions.get_write_position().recorded_sequence);
+    reply.mutable_notice()->set_incarnation(context.maps.get_incarnation());
+  }
   const size_t data_bytes = std::min<size_t>(ping.reply_data_bytes(), kMaxFragmentBytes);
   connection.send(
       MessageType::kClient, reply,

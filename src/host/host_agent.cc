@@ -57,6 +57,7 @@ class Agent final : public HostAgent {
                  .is_process_running = std::move(config.is_process_running),
                  .guest_links = std::move(config.guest_links),
                  .describe_process = std::move(config.describe_process)},
+        handover_(context_, name_, std::move(config.replay_log.on_final_records_unneeded)),
         restore_timer_(loop, [this] {
           if (const Result<> result = restore_state(); !result) {
             on_fatal_error_(result.error());
@@ -91,6 +92,8 @@ class Agent final : public HostAgent {
   bool is_manager_connected() const override { return manager_->is_connected(); }
 
   void run_after_exports(Task task) override { context_.pacer.run_task(std::move(task)); }
+
+  std::string encode_replay_log() const override { return handover_.encode_log(); }
 
  private:
   Result<> restore_state() {
@@ -229,7 +232,7 @@ class Agent final : public HostAgent {
   std::unique_ptr<ManagerLink> manager_;
   StateStore store_;
   HostContext context_;
-  ReplayHandover handover_{context_};
+  ReplayHandover handover_;
   DiskTable disks_{context_, handover_};
   ClientReporter clients_{context_, disks_};
   EventOutbox events_{context_};
@@ -255,7 +258,7 @@ std::unique_ptr<HostAgent> start_host_agent(EventLoop& loop, Network& network,
                                             StateFile& state_file, HostConfig config,
                                             Callback<void(const Error&)> on_fatal_error) {
   auto pool = create_pool_client(
-      loop, network, {config.name, config.servers, config.coordinators, config.replay_memory});
+      loop, network, {config.name, config.servers, config.coordinators, config.replay_log});
   return start_host_agent(loop, network, state_file, std::move(config), std::move(pool),
                           std::move(on_fatal_error));
 }

@@ -33,8 +33,7 @@ struct HostConfig {
   /// Takes the peer's name of a connection to a Unix socket.
   std::function<bool(const std::string&)> is_process_running = [](const auto&) { return false; };
   GuestLinks guest_links;
-  /// Optional. Passes the replay log to the next process.
-  PersistentMemory replay_memory;
+  ReplayLogConfig replay_log;
   /// Takes the same name as `is_process_running`, and returns a text for an operator.
   std::function<std::string(const std::string&)> describe_process = [](const auto&) {
     return std::string("a process");
@@ -53,6 +52,8 @@ class HostAgent {
   virtual bool is_manager_connected() const = 0;
   /// Runs `task` once the exports that the agent has restored or received so far have started.
   virtual void run_after_exports(Task task) = 0;
+  /// Returns the next process's `ReplayLogConfig::final_records`, if the event loop has stopped.
+  virtual std::string encode_replay_log() const = 0;
 };
 
 /// `on_fatal_error` reports a state file of another host or format version, never inside this call.

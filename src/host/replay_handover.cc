@@ -18,11 +18,21 @@ static_assert(4 * kTickInterval <= kReadLeaseWait);
 
 }  // namespace
 
-ReplayHandover::ReplayHandover(HostContext& context)
-    : context_(context), log_(context.pool.get_replay_log()) {
+ReplayHandover::ReplayHandover(HostContext& context, std::string host_name,
+                               std::function<void()> on_final_records_unneeded)
+    : context_(context),
+      log_(context.pool.get_replay_log()),
+      host_name_(std::move(host_name)),
+      on_final_records_unneeded_(std::move(on_final_records_unneeded)) {
   if (log_ != nullptr) {
     tick_timer_.start_after(kTickInterval);
   }
+}
+
+std::string ReplayHandover::encode_log() const {
+  return log_ != nullptr
+             ? std::string(encode_records(log_->list_records([](DiskId) { return true; })))
+             : "";
 }
 
 void ReplayHandover::restore_writes(const pb::HostState& state) {
@@ -41,6 +51,7 @@ void ReplayHandover::handle_attachment(const pb::Attachment& attachment) {
     return;
   }
   reports_.erase(attachment.disk());
+  owner_reports_.erase(attachment.disk());
   if (next.is_standby) {
     reports_[attachment.disk()];
   }
@@ -48,6 +59,7 @@ void ReplayHandover::handle_attachment(const pb::Attachment& attachment) {
 
 void ReplayHandover::handle_release(DiskId disk) {
   attachments_.erase(disk);
+  owner_reports_.erase(disk);
   reports_[disk];
 }
 
@@ -55,6 +67,7 @@ void ReplayHandover::handle_manager_connected() {
   if (log_ == nullptr) {
     return;
   }
+  owner_reports_.clear();
   for (auto& [disk, report] : reports_) {
     report = {};
   }
@@ -127,23 +140,63 @@ void ReplayHandover::report_disk(DiskId disk, std::vector<ReplayRecord> records,
   if (!acknowledged_keys.empty() && !attachments_.contains(disk)) {
     log_->erase_records(acknowledged_keys);
   }
+  pb::ReleasedWrites header;
+  header.set_disk(disk);
+  header.set_is_at_risk(report.is_at_risk);
+  send_batches(header, std::move(records), report);
+}
+
+std::vector<uint32_t> ReplayHandover::send_batches(const pb::ReleasedWrites& header,
+                                                   std::vector<ReplayRecord> records,
+                                                   Report& report) {
   // A repeated report then has the same batch ids.
   std::ranges::sort(records, {}, &ReplayRecord::get_key);
   constexpr size_t kMaxRecordCount = kMaxReleasedBatchBytes / sizeof(ReplayRecord);
+  std::vector<uint32_t> batch_ids;
   for (size_t index = 0; index < records.size(); index += kMaxRecordCount) {
     const auto part =
         std::span(records).subspan(index, std::min(kMaxRecordCount, records.size() - index));
     pb::ControlMessage message;
-    pb::ReleasedWrites& batch = *message.mutable_released_writes();
-    batch.set_disk(disk);
+    pb::ReleasedWrites& batch = *message.mutable_released_writes() = header;
     batch.set_batch_id(compute_crc32c(std::as_bytes(part)));
     batch.set_records(std::string(encode_records(part)));
-    batch.set_is_at_risk(report.is_at_risk);
     context_.manager.send_bulk(message);
+    batch_ids.push_back(batch.batch_id());
     for (const ReplayRecord& record : part) {
       report.batch_ids[record.get_key()] = batch.batch_id();
     }
   }
+  return batch_ids;
+}
+
+void ReplayHandover::report_unsaved_writes() {
+  if (!context_.manager.is_connected()) {
+    return;
+  }
+  absl::btree_map<DiskId, std::vector<ReplayRecord>> disk_records;
+  for (const ReplayRecord& record : decode_records(at_risk_writes_)) {
+    const auto attachment = attachments_.find(record.disk);
+    if (attachment != attachments_.end() && !attachment->second.is_standby &&
+        !owner_reports_[record.disk].batch_ids.contains(record.get_key())) {
+      disk_records[record.disk].push_back(record);
+    }
+  }
+  for (auto& [disk, records] : disk_records) {
+    pb::ReleasedWrites header;
+    header.set_disk(disk);
+    header.set_is_at_risk(true);
+    header.set_attach_epoch(attachments_.at(disk).attach_epoch);
+    for (const uint32_t batch_id : send_batches(header, std::move(records), owner_reports_[disk])) {
+      queue_acknowledgement(disk, batch_id);
+    }
+  }
+}
+
+void ReplayHandover::queue_acknowledgement(DiskId disk, uint32_t batch_id) {
+  pb::ReleasedWritesAcknowledgement& acknowledgement =
+      *unsent_acknowledgements_.emplace_back().mutable_released_writes_acknowledgement();
+  acknowledgement.set_disk(disk);
+  acknowledgement.set_batch_id(batch_id);
 }
 
 void ReplayHandover::handle_acknowledgement(
@@ -157,34 +210,51 @@ void ReplayHandover::import_batch(const pb::ReleasedWrites& batch) {
   if (log_ == nullptr) {
     return;
   }
-  log_->import_writes(batch.disk(), batch.attach_epoch(), batch.records());
+  log_->import_writes(batch.disk(), batch.attach_epoch(), batch.records(),
+                      batch.source_host() == host_name_);
   // The attachment follows. An earlier acknowledgement must not remove these writes before that.
   reports_.erase(batch.disk());
   // A predecessor that could not drain reports while the session waits for its leases.
   context_.pool.start_replays();
-  pb::ReleasedWritesAcknowledgement& acknowledgement =
-      *unsent_acknowledgements_.emplace_back().mutable_released_writes_acknowledgement();
-  acknowledgement.set_disk(batch.disk());
-  acknowledgement.set_batch_id(batch.batch_id());
+  queue_acknowledgement(batch.disk(), batch.batch_id());
 }
 
 void ReplayHandover::handle_tick() {
   tick_timer_.start_after(kTickInterval);
-  log_->restore_persistent_copy();
+  log_->restore_persistent_copies();
   probe_servers();
   report_writes();
   const std::vector<ReplayRecord> records = list_at_risk_records();
-  if (encode_records(records) == at_risk_writes_ && unsent_acknowledgements_.empty()) {
-    return;
+  if (encode_records(records) != at_risk_writes_) {
+    at_risk_writes_ = encode_records(records);
+    needs_save_ = true;
   }
-  at_risk_writes_ = encode_records(records);
+  if (pending_save_count_ > 0) {
+    // The store reports a file system that hangs only after 1.5 s.
+    report_unsaved_writes();
+  }
+  if (std::exchange(needs_save_, false) || !unsent_acknowledgements_.empty()) {
+    save_at_risk_writes();
+  }
+}
+
+void ReplayHandover::save_at_risk_writes() {
+  ++pending_save_count_;
   context_.store.save_state(
-      [this, messages = std::exchange(unsent_acknowledgements_, {})](bool is_durable) {
-        // Otherwise the manager keeps the batches, and repeats them on the next connection.
-        if (is_durable) {
-          for (const pb::ControlMessage& message : messages) {
-            context_.manager.send(message);
-          }
+      [this, has_risk = !at_risk_writes_.empty(),
+       messages = std::exchange(unsent_acknowledgements_, {})](bool is_durable) {
+        --pending_save_count_;
+        if (!is_durable && has_risk) {
+          needs_save_ = true;
+          std::ranges::copy(messages, std::back_inserter(unsent_acknowledgements_));
+          return report_unsaved_writes();
+        }
+        for (const pb::ControlMessage& message : messages) {
+          owner_reports_.erase(message.released_writes_acknowledgement().disk());
+          context_.manager.send(message);
+        }
+        if (on_final_records_unneeded_) {
+          std::exchange(on_final_records_unneeded_, nullptr)();
         }
       });
 }

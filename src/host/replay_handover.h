@@ -1,6 +1,7 @@
 // Keeps the replay log available beyond this process and beyond a disk's attachment. The writes of
 // a released disk go to the manager. The writes that are at risk, because their servers have
-// failed, also go to the state file. See journal/STALE-22-replay-log-ends-with-leader.md.
+// failed, also go to the state file, or to the manager if that cannot be saved. See
+// journal/STALE-22-replay-log-ends-with-leader.md and journal/STALE-23-replay-log-losses.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -14,8 +15,12 @@ namespace flowdisk::host {
 
 class ReplayHandover {
  public:
-  explicit ReplayHandover(HostContext& context);
+  /// See `ReplayLogConfig` for `on_final_records_unneeded`.
+  ReplayHandover(HostContext& context, std::string host_name,
+                 std::function<void()> on_final_records_unneeded);
 
+  /// Returns all records.
+  std::string encode_log() const;
   void restore_writes(const pb::HostState& state);
   void store_writes(pb::HostState& state) const { state.set_at_risk_writes(at_risk_writes_); }
 
@@ -47,18 +52,33 @@ class ReplayHandover {
   std::vector<ReplayRecord> list_at_risk_records();
   void probe_servers();
   void report_disk(DiskId disk, std::vector<ReplayRecord> records, bool is_at_risk);
+  /// Sets the records and the id of each copy of `header`. Returns the ids.
+  std::vector<uint32_t> send_batches(const pb::ReleasedWrites& header,
+                                     std::vector<ReplayRecord> records, Report& report);
+  void queue_acknowledgement(DiskId disk, uint32_t batch_id);
+  /// Sends the manager those of `at_risk_writes_` that are of owned disks, and that it lacks.
+  void report_unsaved_writes();
+  void save_at_risk_writes();
   void handle_tick();
 
   HostContext& context_;
   ReplayLog* const log_;
+  const std::string host_name_;
+  std::function<void()> on_final_records_unneeded_;
   absl::btree_map<DiskId, Attachment> attachments_;
   /// Includes each disk that has logged writes and that this host does not own.
   absl::btree_map<DiskId, Report> reports_;
-  /// Of the imported batches. Sent once the state file has those that are not replayed yet.
+  /// Of `report_unsaved_writes`.
+  absl::btree_map<DiskId, Report> owner_reports_;
+  /// Of the batches that the manager keeps for this host. Sent once the state file has every write
+  /// that is at risk.
   std::vector<pb::ControlMessage> unsent_acknowledgements_;
   /// They have left a probe unanswered for a whole tick.
   absl::flat_hash_set<ServerId> silent_servers_;
   std::string at_risk_writes_;
+  int pending_save_count_ = 0;
+  /// A save is due even if `at_risk_writes_` is unchanged.
+  bool needs_save_ = on_final_records_unneeded_ != nullptr;
   Timer tick_timer_{context_.loop, [this] { handle_tick(); }};
 };
 

@@ -37,7 +37,7 @@
 #include "node/injected_faults.h"
 #include "node/node_prober.h"
 #include "node/orphaned_guests.h"
-#include "node/persistent_memory.h"
+#include "node/replay_log_storage.h"
 #include "node/revocation_replica.h"
 #include "node/socket_guard.h"
 #include "server/storage_server.h"
@@ -257,21 +257,22 @@ class NodeProcess {
     const Path state_path = self_.state_directory / "host.state";
     const auto state_file =
         get_or_throw(open_state_file(*loop_, state_path, self_.socket_directory));
+    const ReplayLogStorage replay_storage(self_.state_directory, self_.socket_directory);
     const auto fault_network =
         cluster_.is_test_cluster ? create_path_fault_network(*loop_, *network_) : nullptr;
-    const auto agent = start_host_agent(
-        *loop_, fault_network ? *fault_network : *network_, *state_file,
-        {.name = self_.name,
-         .socket_directory = self_.socket_directory,
-         .managers = cluster_.list_addresses(NodeRole::kManager),
-         .servers = cluster_.list_servers(),
-         .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
-         .revocations = revocations_->get_list(),
-         .is_process_running = is_process_running,
-         .guest_links = create_guest_links(),
-         .replay_memory = map_persistent_memory(Path(self_.socket_directory) / ".replay-log"),
-         .describe_process = describe_process},
-        [this](const Error& error) { stop_with_error(error); });
+    const auto agent =
+        start_host_agent(*loop_, fault_network ? *fault_network : *network_, *state_file,
+                         {.name = self_.name,
+                          .socket_directory = self_.socket_directory,
+                          .managers = cluster_.list_addresses(NodeRole::kManager),
+                          .servers = cluster_.list_servers(),
+                          .coordinators = cluster_.list_addresses(NodeRole::kCoordinator),
+                          .revocations = revocations_->get_list(),
+                          .is_process_running = is_process_running,
+                          .guest_links = create_guest_links(),
+                          .replay_log = replay_storage.load_config(),
+                          .describe_process = describe_process},
+                         [this](const Error& error) { stop_with_error(error); });
     Timer directory_timer(*loop_, [&] {
       directory_timer.start_after(1s);
       try {
@@ -292,6 +293,7 @@ class NodeProcess {
         fault_network->cut_path(path, fault);
       }
     });
+    replay_storage.save_final_records(agent->encode_replay_log());
   }
 
   void run_coordinator() {

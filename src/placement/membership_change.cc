@@ -6,6 +6,7 @@
 #include "placement/group_reconciler.h"
 #include "placement/map_transitions.h"
 #include "placement/merge.h"
+#include "placement/pool_version.h"
 #include "placement/unused_epoch.h"
 
 namespace flowdisk {
@@ -47,6 +48,18 @@ void restart_member(Epoch epoch, pb::Group& group, ServerId server, bool is_stal
   }
 }
 
+void record_restart(pb::ServerEntry& entry, const JoinRequest& request) {
+  // Every map carries them. A host treats a restart that is no longer listed as a rollback.
+  constexpr int kMaxRestartCount = 2;
+  if (entry.restarts_size() == kMaxRestartCount) {
+    entry.mutable_restarts()->DeleteSubrange(0, 1);
+  }
+  pb::ServerEntry::Restart& restart = *entry.add_restarts();
+  restart.set_previous_incarnation(entry.incarnation());
+  restart.set_recovered_sequence(request.recovered_position.sequence);
+  restart.set_is_store_stale(is_store_stale(entry, request));
+}
+
 void apply_join(pb::ClusterMap& next, const JoinRequest& request) {
   pb::ServerEntry& entry = *next.mutable_servers(request.server);
   if (is_restart(entry, request)) {
@@ -56,6 +69,9 @@ void apply_join(pb::ClusterMap& next, const JoinRequest& request) {
     }
   }
   if (entry.incarnation() != request.incarnation) {
+    if (entry.incarnation() != 0 && is_upgrade_finalized(next)) {
+      record_restart(entry, request);
+    }
     entry.set_store_id(request.store_id);
     entry.set_incarnation(request.incarnation);
     entry.set_merging_incarnation(request.incarnation);

@@ -20,7 +20,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   ReplicatedPoolClient(EventLoop& loop, Network& network, PoolClientConfig config)
       : network_(network),
         config_(std::move(config)),
-        pool_{.loop = loop, .replay_log = ReplayLog(config_.replay_memory)} {
+        pool_{.loop = loop, .replay_log = ReplayLog(config_.replay_log)} {
     pool_.on_watermark_owed = [this] {
       watermark_timer_.start_no_later_than(pool_.loop.now() + kWatermarkDelay);
     };
@@ -83,7 +83,9 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   }
 
   void handle_recorded_position(ServerId server, uint64_t incarnation, uint64_t sequence) override {
-    pool_.replay_log.raise_recorded_position(server, incarnation, sequence);
+    if (pool_.map) {
+      pool_.replay_log.raise_recorded_position(*pool_.map, server, incarnation, sequence);
+    }
   }
 
   /// Asks the servers that have a newer map in turn, until one answers.

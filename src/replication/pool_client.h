@@ -232,8 +232,7 @@ struct PoolClientConfig {
   /// Asked for the first cluster map, which then supplies all servers.
   std::vector<ServerDescription> servers;
   std::vector<NodeAddress> coordinators;
-  /// Optional. Holds the replay log.
-  PersistentMemory replay_memory;
+  ReplayLogConfig replay_log;
   /// Servers forward only for hosts.
   bool forwards_through_servers = true;
 };

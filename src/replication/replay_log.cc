@@ -1,6 +1,9 @@
 #include "replication/replay_log.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "placement/cluster_map.h"
@@ -63,33 +66,47 @@ bool is_void(const pb::ClusterMap& map, const LoggedWrite& write) {
 
 }  // namespace
 
-ReplayLog::ReplayLog(PersistentMemory memory) : records_(std::move(memory)) {
+ReplayLog::ReplayLog(const ReplayLogConfig& config)
+    : max_write_count_(config.max_write_count), records_(config.memories) {
   for (auto& [record, slot] : records_.load_records()) {
-    suspect_disks_.insert(record.disk);
-    writes_.push_back({.record = record, .slot = std::move(slot)});
+    if (record.is_dropped_writes()) {
+      add_dropped_writes(DroppedWrites::decode(record));
+    } else {
+      suspect_disks_.insert(record.disk);
+      writes_.push_back({.record = record, .slot = std::move(slot)});
+    }
   }
+  import_records(decode_records(config.final_records));
 }
 
 Copy ReplayLog::record_reply(const pb::ClusterMap& map, const pb::Member& member,
                              WritePosition position) {
   const ServerId server = member.server();
   const uint64_t incarnation = map.servers(static_cast<int>(server)).incarnation();
-  recorded_positions_.resize(map.servers_size());
-  RecordedPosition& recorded = recorded_positions_[server];
-  if (recorded.incarnation != incarnation || recorded.sequence < position.recorded_sequence) {
-    recorded = {incarnation, position.recorded_sequence};
-  }
+  raise_recorded_position(map, server, incarnation, position.recorded_sequence);
   return {.server = server,
           .was_complete = member.state() == pb::Member::COMPLETE,
           .incarnation = incarnation,
           .durable_sequence = position.durable_sequence};
 }
 
-void ReplayLog::raise_recorded_position(ServerId server, uint64_t incarnation, uint64_t sequence) {
-  if (server < recorded_positions_.size() &&
-      recorded_positions_[server].incarnation == incarnation) {
-    recorded_positions_[server].sequence = std::max(recorded_positions_[server].sequence, sequence);
+void ReplayLog::raise_recorded_position(const pb::ClusterMap& map, ServerId server,
+                                        uint64_t incarnation, uint64_t sequence) {
+  if (std::cmp_greater_equal(server, map.servers_size()) ||
+      map.servers(static_cast<int>(server)).incarnation() != incarnation) {
+    return;
   }
+  recorded_positions_.resize(map.servers_size());
+  RecordedPosition& recorded = recorded_positions_[server];
+  if (recorded.incarnation != incarnation || recorded.sequence < sequence) {
+    recorded = {incarnation, sequence};
+  }
+}
+
+bool ReplayLog::is_recorded(uint64_t server, uint64_t incarnation, uint64_t sequence) const {
+  return server < recorded_positions_.size() &&
+         recorded_positions_[server].incarnation == incarnation &&
+         recorded_positions_[server].sequence >= sequence;
 }
 
 void ReplayLog::add_write(LoggedWrite write) {
@@ -102,8 +119,15 @@ void ReplayLog::add_write(LoggedWrite write) {
 }
 
 std::vector<ServerId> ReplayLog::list_unrecorded_servers(const pb::ClusterMap& map) {
-  prune_writes();
+  erase_recorded_writes();
+  erase_checked_entries(map);
   std::vector<bool> is_listed(map.servers_size());
+  for (const DroppedEntry& entry : std::views::values(dropped_writes_)) {
+    if (entry.writes.server < is_listed.size() &&
+        check_rollback(map, entry.writes) == RollbackVerdict::kPending) {
+      is_listed[entry.writes.server] = true;
+    }
+  }
   for (const LoggedWrite& write : writes_) {
     // A settled copy counts too, because it vouches for the other one while its process runs.
     for (const Copy& copy : write.copies) {
@@ -119,22 +143,96 @@ std::vector<ServerId> ReplayLog::list_unrecorded_servers(const pb::ClusterMap& m
   return servers;
 }
 
-void ReplayLog::prune_writes() {
+void ReplayLog::erase_recorded_writes() {
   for (LoggedWrite& write : writes_) {
     for (Copy& copy : write.copies) {
-      const RecordedPosition& recorded = recorded_positions_[copy.server];
-      copy.is_settled |=
-          recorded.incarnation == copy.incarnation && recorded.sequence >= copy.durable_sequence;
+      copy.is_settled |= is_recorded(copy.server, copy.incarnation, copy.durable_sequence);
     }
   }
   std::erase_if(writes_, [](const LoggedWrite& write) {
     return !write.copies.empty() && std::ranges::all_of(write.copies, &Copy::is_settled);
   });
-  constexpr size_t kRetainedCount = kMaxWriteCount / 4 * 3;
-  if (writes_.size() > kRetainedCount) {
-    writes_.erase(writes_.begin(), writes_.end() - kRetainedCount);
+  absl::erase_if(dropped_writes_, [this](const auto& entry) {
+    const DroppedWrites& writes = entry.second.writes;
+    return is_recorded(writes.server, writes.incarnation, writes.sequence);
+  });
+}
+
+void ReplayLog::prune_writes() {
+  erase_recorded_writes();
+  const size_t step_count = max_write_count_ / 4;
+  const size_t retained_count = max_write_count_ - step_count;
+  if (writes_.size() > retained_count) {
+    erase_overwritten_writes();
+    drop_oldest_writes(std::max(writes_.size(), retained_count) - retained_count);
   }
-  prune_count_ = std::clamp(2 * writes_.size(), kMinPruneCount, kMaxWriteCount);
+  prune_count_ = std::min(std::max(2 * writes_.size(), kMinPruneCount),
+                          std::max(max_write_count_, writes_.size() + step_count));
+}
+
+// The replay of the later write protects the same sectors.
+void ReplayLog::erase_overwritten_writes() {
+  const auto get_range_key = [](const ReplayRecord& record) {
+    return std::tuple(record.disk, record.group, record.range.offset, record.range.length);
+  };
+  absl::flat_hash_map<decltype(get_range_key({})), Version> versions(writes_.size());
+  for (const LoggedWrite& write : writes_) {
+    Version& version = versions[get_range_key(write.record)];
+    version = std::max(version, write.record.get_version());
+  }
+  std::erase_if(writes_, [&](const LoggedWrite& write) {
+    return write.record.get_version() < versions.at(get_range_key(write.record));
+  });
+}
+
+// An inherited write has no positions, and stays until its replay or its handover.
+void ReplayLog::drop_oldest_writes(size_t count) {
+  auto end = writes_.begin();
+  for (; count > 0 && end != writes_.end(); ++end) {
+    count -= end->copies.empty() ? 0 : 1;
+    for (const Copy& copy : end->copies) {
+      if (!copy.is_settled) {
+        add_dropped_writes({.disk = end->record.disk,
+                            .incarnation = copy.incarnation,
+                            .server = copy.server,
+                            .sequence = copy.durable_sequence,
+                            .group_epoch = end->record.group_epoch,
+                            .session = end->record.session,
+                            .attach_epoch = end->record.attach_epoch});
+      }
+    }
+  }
+  writes_.erase(std::remove_if(writes_.begin(), end,
+                               [](const LoggedWrite& write) { return !write.copies.empty(); }),
+                end);
+}
+
+void ReplayLog::add_dropped_writes(const DroppedWrites& writes) {
+  may_have_risk_ = true;
+  DroppedEntry& entry = dropped_writes_[{writes.disk, writes.server, writes.incarnation}];
+  if (!entry.slot || entry.writes.sequence < writes.sequence) {
+    // The new slot is valid before the old one is freed.
+    entry = {writes, records_.store_record(writes.encode())};
+  }
+}
+
+bool ReplayLog::may_lack_dropped_writes(const pb::ClusterMap& map, DiskId disk) const {
+  for (auto entry = dropped_writes_.lower_bound({disk, 0, 0});
+       entry != dropped_writes_.end() && entry->second.writes.disk == disk; ++entry) {
+    if (check_rollback(map, entry->second.writes) == RollbackVerdict::kSuspect) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void ReplayLog::erase_checked_entries(const pb::ClusterMap& map) {
+  const bool is_compared = !dropped_writes_.empty() && are_all_copies_compared(map);
+  absl::erase_if(dropped_writes_, [&](const auto& entry) {
+    const RollbackVerdict verdict = check_rollback(map, entry.second.writes);
+    return verdict == RollbackVerdict::kIntact ||
+           (verdict == RollbackVerdict::kSuspect && is_compared);
+  });
 }
 
 void ReplayLog::handle_map(const pb::ClusterMap& map) {
@@ -144,7 +242,8 @@ void ReplayLog::handle_map(const pb::ClusterMap& map) {
       copy.is_settled = copy.is_settled || is_superseded(map, write, copy);
     }
   }
-  prune_writes();
+  erase_recorded_writes();
+  erase_checked_entries(map);
   may_have_risk_ = true;
   suspect_disks_.clear();
   for (const LoggedWrite& write : writes_) {
@@ -180,7 +279,9 @@ void ReplayLog::import_records(std::span<const ReplayRecord> records) {
   absl::flat_hash_set<ReplayRecordKey> keys;
   std::vector<LoggedWrite> imported;
   for (const ReplayRecord& record : records) {
-    if (keys.insert(record.get_key()).second) {
+    if (record.is_dropped_writes()) {
+      add_dropped_writes(DroppedWrites::decode(record));
+    } else if (keys.insert(record.get_key()).second) {
       // The new slot is valid before the old one is freed.
       imported.push_back({.record = record, .slot = records_.store_record(record)});
     }
@@ -191,10 +292,12 @@ void ReplayLog::import_records(std::span<const ReplayRecord> records) {
   }
 }
 
-void ReplayLog::import_writes(DiskId disk, uint32_t attach_epoch, std::string_view writes) {
+void ReplayLog::import_writes(DiskId disk, uint32_t attach_epoch, std::string_view writes,
+                              bool is_from_this_host) {
   std::vector<ReplayRecord> records = decode_records(writes);
   std::erase_if(records, [&](const ReplayRecord& record) {
-    return record.disk != disk || record.session.attach_epoch >= attach_epoch;
+    return record.disk != disk || record.session.attach_epoch > attach_epoch ||
+           (record.session.attach_epoch == attach_epoch && !is_from_this_host);
   });
   for (ReplayRecord& record : records) {
     record.attach_epoch = attach_epoch;
@@ -205,6 +308,9 @@ void ReplayLog::import_writes(DiskId disk, uint32_t attach_epoch, std::string_vi
 void ReplayLog::erase_records(const absl::flat_hash_set<ReplayRecordKey>& keys) {
   std::erase_if(writes_,
                 [&](const LoggedWrite& write) { return keys.contains(write.record.get_key()); });
+  absl::erase_if(dropped_writes_, [&](const auto& entry) {
+    return keys.contains(entry.second.writes.encode().get_key());
+  });
 }
 
 std::vector<ReplayRecord> ReplayLog::list_records(
@@ -224,12 +330,18 @@ std::vector<ReplayRecord> ReplayLog::list_at_risk_records(const pb::ClusterMap* 
   if (!may_have_risk_) {
     return {};
   }
-  prune_writes();
+  erase_recorded_writes();
   const std::span<const ReplayRecord> slots = records_.get_slots();
   std::vector<bool> is_safe(slots.size());
   for (const LoggedWrite& write : writes_) {
     is_safe[write.slot.get_deleter().index] =
         map != nullptr && (is_void(*map, write) || !is_suspect(*map, write, has_failed));
+  }
+  for (const auto& [writes, slot] : std::views::values(dropped_writes_)) {
+    is_safe[slot.get_deleter().index] =
+        map != nullptr && std::cmp_less(writes.server, map->servers_size()) &&
+        map->servers(static_cast<int>(writes.server)).incarnation() == writes.incarnation &&
+        !has_failed(static_cast<ServerId>(writes.server));
   }
   std::vector<ReplayRecord> records;
   for (size_t index = 0; index < slots.size(); ++index) {

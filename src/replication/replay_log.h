@@ -2,6 +2,7 @@
 // their servers has not recorded its position in etcd since. The log keeps no data.
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
@@ -11,6 +12,7 @@
 
 #include "protocol/cluster_map.pb.h"
 #include "protocol/frame.h"
+#include "replication/dropped_writes.h"
 #include "replication/replay_record.h"
 
 namespace flowdisk {
@@ -37,12 +39,8 @@ struct LoggedWrite {
 
 class ReplayLog {
  public:
-  /// About 50 MiB, and over 1 s of a host's writes. It is reached only while servers cannot write
-  /// to etcd. The oldest writes are then dropped.
-  static constexpr size_t kMaxWriteCount = 1 << 18;
-
-  /// Takes over the writes that the previous process has left in `memory`.
-  explicit ReplayLog(PersistentMemory memory = {});
+  /// Takes over the writes that the previous process has left.
+  explicit ReplayLog(const ReplayLogConfig& config = {});
   ReplayLog(const ReplayLog&) = delete;
   ReplayLog& operator=(const ReplayLog&) = delete;
   ~ReplayLog() { records_.close(); }
@@ -50,8 +48,9 @@ class ReplayLog {
   /// Records a reply of `member`, and returns its copy. `map` has the group epoch of that reply.
   LoggedWrite::Copy record_reply(const pb::ClusterMap& map, const pb::Member& member,
                                  WritePosition position);
-  /// Does nothing unless `incarnation` is that of the latest `record_reply` of `server`.
-  void raise_recorded_position(ServerId server, uint64_t incarnation, uint64_t sequence);
+  /// Does nothing unless `map` names that process of `server`.
+  void raise_recorded_position(const pb::ClusterMap& map, ServerId server, uint64_t incarnation,
+                               uint64_t sequence);
   void add_write(LoggedWrite write);
   /// Finds the writes that need a replay. Precedes the first request under `map`.
   void handle_map(const pb::ClusterMap& map);
@@ -63,7 +62,9 @@ class ReplayLog {
   /// Adds writes of another process or host. Each replaces an earlier entry of the same write.
   void import_records(std::span<const ReplayRecord> records);
   /// Makes the session under `attach_epoch` replay the encoded `writes` of the disk's former owner.
-  void import_writes(DiskId disk, uint32_t attach_epoch, std::string_view writes);
+  /// Only those that this host has reported may be of that attach epoch.
+  void import_writes(DiskId disk, uint32_t attach_epoch, std::string_view writes,
+                     bool is_from_this_host = false);
   /// Does not affect the writes that `take_suspect_writes` has returned.
   void erase_records(const absl::flat_hash_set<ReplayRecordKey>& keys);
   /// Includes the writes that `take_suspect_writes` has returned, as does the next function.
@@ -75,8 +76,10 @@ class ReplayLog {
   /// Drops the writes that etcd covers. Returns the server processes in `map` that have
   /// acknowledged one of the others, ascending.
   std::vector<ServerId> list_unrecorded_servers(const pb::ClusterMap& map);
-  /// See `ReplayRecordTable::restore_copy`.
-  void restore_persistent_copy() { records_.restore_copy(); }
+  /// Returns true if a rollback may have removed writes of `disk` that the log has dropped.
+  bool may_lack_dropped_writes(const pb::ClusterMap& map, DiskId disk) const;
+  /// See `ReplayRecordTable::restore_copies`.
+  void restore_persistent_copies() { records_.restore_copies(); }
   size_t get_write_count() const { return writes_.size(); }
 
  private:
@@ -87,9 +90,27 @@ class ReplayLog {
     uint64_t sequence = 0;
   };
 
-  void prune_writes();
+  /// The disk, the server and its incarnation.
+  using DroppedKey = std::tuple<DiskId, uint64_t, uint64_t>;
+  struct DroppedEntry {
+    DroppedWrites writes;
+    ReplayRecordTable::Slot slot;
+  };
 
+  bool is_recorded(uint64_t server, uint64_t incarnation, uint64_t sequence) const;
+  void erase_recorded_writes();
+  /// Also enforces `max_write_count_`.
+  void prune_writes();
+  void erase_overwritten_writes();
+  void drop_oldest_writes(size_t count);
+  /// Keeps the entry with the highest sequence.
+  void add_dropped_writes(const DroppedWrites& writes);
+  /// Erases the entries of `dropped_writes_` on which no read depends any more.
+  void erase_checked_entries(const pb::ClusterMap& map);
+
+  const size_t max_write_count_;
   ReplayRecordTable records_;
+  absl::btree_map<DroppedKey, DroppedEntry> dropped_writes_;
   /// Oldest first.
   std::vector<LoggedWrite> writes_;
   /// Indexed by server.
@@ -99,7 +120,7 @@ class ReplayLog {
   /// False only if no write is at risk as long as every up server is reachable.
   bool may_have_risk_ = true;
   /// The size of `writes_` at which it is pruned next.
-  size_t prune_count_ = kMinPruneCount;
+  size_t prune_count_ = 0;
 };
 
 }  // namespace flowdisk

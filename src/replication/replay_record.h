@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <span>
+#include <string>
 #include <string_view>
 #include <tuple>
 #include <vector>
@@ -15,6 +16,8 @@ namespace flowdisk {
 /// Little-endian, and never across a page boundary.
 struct ReplayRecord {
   static constexpr uint16_t kFormatVersion = 1;
+  /// Marks a `DroppedWrites`.
+  static constexpr uint16_t kDroppedWritesFormatVersion = 2;
 
   /// 0 in a free slot.
   DiskId disk = 0;
@@ -36,7 +39,8 @@ struct ReplayRecord {
     return std::tuple(disk, session.attach_epoch, session.counter, session.nonce, sequence,
                       range.offset);
   }
-  /// Returns false if a server would refuse the write.
+  bool is_dropped_writes() const { return format_version == kDroppedWritesFormatVersion; }
+  /// Returns false for a free slot, and if a server would refuse the write.
   bool is_valid() const;
 };
 
@@ -54,7 +58,20 @@ std::vector<ReplayRecord> decode_records(std::string_view bytes);
 /// with zeros to `min_bytes`. It may move in each call, and may then have lost its contents.
 using PersistentMemory = std::function<std::span<std::byte>(size_t min_bytes)>;
 
-/// Keeps records, with a copy in persistent memory so that a kill at any instruction loses none.
+struct ReplayLogConfig {
+  /// Each gets a copy of the log, so that the next process needs only one of them.
+  std::vector<PersistentMemory> memories;
+  /// About 50 MiB, and over 1 s of a host's writes. It is reached only while servers cannot write
+  /// to etcd.
+  size_t max_write_count = 1 << 18;
+  /// The encoded log that the previous process has saved at its stop.
+  std::string final_records;
+  /// Optional. Runs once the state file has those of them that are still at risk.
+  std::function<void()> on_final_records_unneeded;
+};
+
+/// Keeps records, with a copy in each persistent memory so that a kill at any instruction loses
+/// none.
 class ReplayRecordTable {
  public:
   /// Frees its record when it is destroyed, unless the table is closed.
@@ -64,28 +81,31 @@ class ReplayRecordTable {
   };
   using Slot = std::unique_ptr<ReplayRecordTable, SlotDeleter>;
 
-  /// Without `memory`, the records end with the process.
-  explicit ReplayRecordTable(PersistentMemory memory);
+  /// Without `memories`, the records end with the process.
+  explicit ReplayRecordTable(std::vector<PersistentMemory> memories);
 
-  /// Returns the valid records of the previous process. Call it once, before `store_record`.
+  /// Returns the valid records that any memory has. Call it once, before `store_record`.
   std::vector<std::pair<ReplayRecord, Slot>> load_records();
   Slot store_record(const ReplayRecord& record);
   /// Indexed by `SlotDeleter::index`, with the free slots.
   std::span<const ReplayRecord> get_slots() const { return slots_; }
-  /// Restores the copy if the memory has been replaced, or could not grow before.
-  void restore_copy();
+  /// Restores each copy whose memory has been replaced, or could not grow before.
+  void restore_copies();
   /// Leaves the records to the next process.
   void close() { is_closed_ = true; }
 
  private:
-  std::span<ReplayRecord> map_copy(size_t min_count) const;
+  struct Copy {
+    PersistentMemory memory;
+    /// Shorter than `slots_` while the memory cannot grow.
+    std::span<ReplayRecord> records;
+  };
+
   void copy_slot(size_t index);
   void free_slot(size_t index);
 
-  PersistentMemory memory_;
   std::vector<ReplayRecord> slots_;
-  /// Shorter than `slots_` while the memory cannot grow.
-  std::span<ReplayRecord> copy_;
+  std::vector<Copy> copies_;
   std::vector<size_t> free_indexes_;
   bool is_closed_ = false;
 };

@@ -76,7 +76,16 @@ void WriteReplayer::handle_map() {
   send_attempts();
 }
 
+bool WriteReplayer::may_lack_dropped_writes() const {
+  return pool_.replay_log.may_lack_dropped_writes(*pool_.map, disk_) &&
+         !are_all_copies_compared(*pool_.map) && is_enforced(SafetyRule::kReplayWrites);
+}
+
 bool WriteReplayer::is_awaited(GroupId group, ServerId server) const {
+  if (may_lack_dropped_writes() &&
+      may_read_unverified_store(pool_.map->groups(static_cast<int>(group)))) {
+    return true;
+  }
   const auto entry = replays_.find(group);
   if (entry == replays_.end()) {
     return false;
@@ -93,11 +102,13 @@ bool WriteReplayer::is_awaited(GroupId group, ServerId server) const {
 
 // An answered replay may stay until the next group epoch, which a healthy pool does not have.
 bool WriteReplayer::is_replaying() const {
-  return std::ranges::any_of(std::views::values(replays_), [](const Replay& replay) {
-    return std::ranges::any_of(std::views::values(replay.attempts), [&](const Attempt& attempt) {
-      return replay.needs_answer(attempt) || attempt.is_fenced;
-    });
-  });
+  return may_lack_dropped_writes() ||
+         std::ranges::any_of(std::views::values(replays_), [](const Replay& replay) {
+           return std::ranges::any_of(std::views::values(replay.attempts),
+                                      [&](const Attempt& attempt) {
+                                        return replay.needs_answer(attempt) || attempt.is_fenced;
+                                      });
+         });
 }
 
 void WriteReplayer::cancel_attempts(Replay& replay) {

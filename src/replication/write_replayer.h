@@ -56,6 +56,7 @@ class WriteReplayer {
     }
   };
 
+  bool may_lack_dropped_writes() const;
   void cancel_attempts(Replay& replay);
   void send_attempts();
   /// The request has the next batch of writes, from `first_index`.

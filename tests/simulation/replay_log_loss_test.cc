@@ -2,9 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "placement/striping.h"
-#include "replication/replay_log.h"
 #include "sim/cluster/cluster.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -99,7 +97,7 @@ TEST_F(ReplayLogLoss, AgentRestartsAtOnceWithAFullSocketDirectory) {
   crash_servers();
   host.restart();
   read_after_rollback();
-  expect_unless_open_bug("STALE-23", cluster.list_safety_violations(), IsEmpty());
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST_F(ReplayLogLoss, AgentLosesTheReplayFileWithAnUnwritableStateFile) {
@@ -111,7 +109,7 @@ TEST_F(ReplayLogLoss, AgentLosesTheReplayFileWithAnUnwritableStateFile) {
   host.delete_replay_file();
   host.start();
   read_after_rollback();
-  expect_unless_open_bug("STALE-23", cluster.list_safety_violations(), IsEmpty());
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
 TEST_F(ReplayLogLoss, SlowOverflowDuringAnOutageOfEtcd) {
@@ -120,7 +118,7 @@ TEST_F(ReplayLogLoss, SlowOverflowDuringAnOutageOfEtcd) {
   ASSERT_TRUE(disk.write_range(kBlock));
   const uint64_t stripe_bytes = cluster.get_options().layout.stripe_bytes;
   size_t completed_count = 0;
-  while (completed_count < ReplayLog::kMaxWriteCount) {
+  while (completed_count < ReplayLogConfig().max_write_count) {
     const size_t target_count = completed_count + kQueueDepth;
     for (size_t index = 1; index <= kQueueDepth; ++index) {
       disk.get_client().submit_request(check::RequestType::kWrite,
@@ -131,7 +129,30 @@ TEST_F(ReplayLogLoss, SlowOverflowDuringAnOutageOfEtcd) {
   }
   restart_other_servers_and_etcd();
   read_after_rollback();
-  expect_unless_open_bug("STALE-23", cluster.list_safety_violations(), IsEmpty());
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_F(ReplayLogLoss, SocketDirectoryIsDeletedTogetherWithTheAgent) {
+  ASSERT_TRUE(disk.write_range(kBlock));
+  crash_servers();
+  host.crash();
+  host.delete_replay_file();
+  host.start();
+  read_after_rollback();
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_F(ReplayLogLoss, HostRebootsAfterAStopOfTheAgentThatPrecedesTheFailure) {
+  ASSERT_TRUE(disk.write_range(kBlock));
+  host.terminate();
+  crash_servers();
+  cluster.run_for(5s);
+  host.restart(CrashKind::kPowerLoss);
+  // The state file has replaced the file of the stop.
+  cluster.run_for(1s);
+  host.restart(CrashKind::kPowerLoss);
+  read_after_rollback();
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
 /// The parameter shifts the writes against the host's tick of 250 ms, in milliseconds.

@@ -10,6 +10,7 @@
 #include "protocol/channel.h"
 #include "protocol/session_codec.h"
 #include "server/requests/extent_merge.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -274,6 +275,7 @@ TEST_F(ReplayHandover, SurvivesTheDeletionOfTheSocketDirectoryWhileTheAgentIsDow
   cluster.run_for(1s);
   host.crash();
   host.delete_replay_file();
+  host.has_shared_memory = false;
   host.start();
   expect_replay_by_next_owner();
 }
@@ -282,8 +284,161 @@ TEST_F(ReplayTransfer, SurvivesAnEarlierDeletionOfTheSocketDirectory) {
   host.delete_replay_file();
   cluster.run_for(1s);
   write_and_crash_servers();
+  host.has_shared_memory = false;
   host.restart();
   expect_replay_by_next_owner();
+}
+
+TEST_F(ReplayTransfer, SurvivesARestartWithoutSharedMemory) {
+  write_and_crash_servers();
+  host.has_shared_memory = false;
+  host.restart();
+  expect_replay_by_next_owner();
+}
+
+/// The parameter is true for a state file whose saves hang, and false for one whose saves fail.
+class UnsavedReplayLog : public ReplayTransfer, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    ReplayTransfer::SetUp();
+    if (GetParam()) {
+      host.state_file.save_latency = {8s, 8s};
+    } else {
+      host.state_file.is_unwritable = true;
+    }
+    write_and_crash_servers();
+    cluster.run_for(1s);
+  }
+
+  void repair_state_file() {
+    host.state_file.save_latency = SimFile().save_latency;
+    host.state_file.is_unwritable = false;
+  }
+};
+
+TEST_P(UnsavedReplayLog, SurvivesAPowerLossOfTheHostAndOfTheLeader) {
+  EXPECT_EQ(count_stored_batches(), 1);
+  const std::string contents = host.state_file.contents;
+  host.crash(CrashKind::kPowerLoss);
+  host.state_file.contents = contents;
+  ASSERT_NO_FATAL_FAILURE(restart_leader());
+  repair_state_file();
+  host.start();
+  expect_replay_by_next_owner();
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_P(UnsavedReplayLog, LeavesEtcdOnceTheStateFileHasIt) {
+  repair_state_file();
+  cluster.run_for(10s);
+  EXPECT_EQ(count_stored_batches(), 0);
+  host.restart(CrashKind::kPowerLoss);
+  expect_replay_by_next_owner();
+}
+
+TEST_P(UnsavedReplayLog, LeavesEtcdAfterItsReplay) {
+  expect_replay_by_next_owner();
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Hangs, UnsavedReplayLog, testing::Bool());
+
+class FullReplayLog : public ReplayTransfer {
+ protected:
+  static constexpr size_t kMaxWriteCount = 8;
+
+  void SetUp() override {
+    host.config.replay_log.max_write_count = kMaxWriteCount;
+    host.restart();
+    ReplayTransfer::SetUp();
+  }
+
+  /// Writes `kBlock`, and then other sectors until the log has dropped that write.
+  void drop_write_and_crash_servers() {
+    isolate_servers_from_etcd();
+    ASSERT_TRUE(cluster.write_block());
+    for (uint64_t index = 0; index < 2 * kMaxWriteCount; ++index) {
+      ASSERT_TRUE(cluster.disk.write_range({kHole.end() + index * kSectorBytes, kSectorBytes}));
+    }
+    // The watermark confirms the writes.
+    cluster.run_for(3s);
+    cluster.crash_all_servers();
+    cluster.get_network().heal_all();
+  }
+};
+
+TEST_F(FullReplayLog, LosesNoWriteWhosePartnerWasASubstitute) {
+  cluster.get_server(0).crash();
+  cluster.run_for(30s);
+  const pb::Group group = cluster.get_map().groups(0);
+  ASSERT_EQ(count_live_copies(cluster.get_map(), group), 2);
+  const ServerId substitute = find_member(group, 2) != nullptr ? 2 : 3;
+  image = server.device.get_durable_image();
+  ASSERT_NO_FATAL_FAILURE(drop_write_and_crash_servers());
+  server.device.restore_image(image);
+  for (const ServerId index : {0U, 1U, 5 - substitute}) {
+    cluster.get_server(index).start();
+  }
+  cluster.run_for(30s);
+  ASSERT_FALSE(cluster.disk.read_range(kBlock, 5s));
+  cluster.get_server(substitute).start();
+  cluster.run_for(30s);
+  expect_unless_open_bug("STALE-23", cluster.list_safety_violations(), IsEmpty());
+}
+
+class DroppedWrite : public FullReplayLog {
+ protected:
+  void SetUp() override {
+    FullReplayLog::SetUp();
+    drop_write_and_crash_servers();
+  }
+
+  void expect_wait_after_rollback() {
+    roll_back_without_partner();
+    expect_wait_for_partner();
+  }
+};
+
+TEST_F(DroppedWrite, MakesReadsWaitForThePartnerAfterARollback) {
+  record_replayed_writes();
+  expect_wait_after_rollback();
+  EXPECT_LE(replayed_sequences.size(), kMaxWriteCount);
+}
+
+TEST_F(DroppedWrite, DelaysNoReadWithoutARollback) {
+  image = server.device.get_durable_image();
+  roll_back_without_partner();
+  EXPECT_TRUE(cluster.disk.read_range(kBlock, 1s));
+  expect_no_error();
+}
+
+TEST_F(DroppedWrite, SurvivesARestartOfTheAgent) {
+  host.restart();
+  expect_wait_after_rollback();
+}
+
+TEST_F(DroppedWrite, SurvivesALaterPowerLossOfTheHost) {
+  cluster.run_for(1s);
+  host.restart(CrashKind::kPowerLoss);
+  expect_wait_after_rollback();
+}
+
+TEST_F(DroppedWrite, FollowsADetachment) {
+  ASSERT_NO_FATAL_FAILURE(detach_disk());
+  host.crash(CrashKind::kPowerLoss);
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  expect_wait_after_rollback();
+}
+
+TEST_F(DroppedWrite, MakesReadsWaitIfTheMapNoLongerListsTheRestart) {
+  host.set_paused(true);
+  roll_back_without_partner();
+  for (int count = 0; count < 3; ++count) {
+    server.restart();
+    cluster.run_for(5s);
+  }
+  host.set_paused(false);
+  expect_wait_for_partner();
 }
 
 /// The file of the replay log is empty and cannot grow.
@@ -293,6 +448,7 @@ class FullSocketDirectory : public ReplayTransfer {
     host.crash();
     host.delete_replay_file();
     host.is_socket_directory_full = true;
+    host.has_shared_memory = false;
     host.start();
     ReplayTransfer::SetUp();
     write_and_crash_servers();

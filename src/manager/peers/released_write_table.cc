@@ -74,6 +74,10 @@ Result<> ReleasedWriteTable::add_batch(const std::string& host, const pb::Releas
     added.clear_is_at_risk();
   }
   insert_batch(std::move(added), /*is_stored=*/false);
+  if (host == disk->host() && message.attach_epoch() == disk->attach_epoch()) {
+    // The owner cannot save these writes. It has them, and acknowledges them like received ones.
+    batches_.at(key).message.set_attach_epoch(message.attach_epoch());
+  }
   return {};
 }
 

@@ -5,7 +5,7 @@ While etcd is down, a client writes one block, and then another on two other ser
 of the first block freeze, and the pool loses power `--delay` seconds later. One of them returns
 with an image from before the write, and the other stays down.
 --control writes the blocks in the opposite order. --idle SECONDS waits before the freeze, after
-which the host watches no server closely, so that the control fails too.
+which only the servers' unrecorded positions make the host watch them.
 """
 
 import os

@@ -6,6 +6,9 @@
 
 #include <filesystem>
 
+#include "node/replay_log_storage.h"
+#include "replication/replay_log.h"
+
 namespace flowdisk {
 namespace {
 
@@ -14,10 +17,10 @@ TEST(PersistentMemory, RestoresTheRecordsOfADeletedDirectory) {
       fmt::format("{}persistent-memory-{}", testing::TempDir(), getpid());
   const std::string path = directory / ".replay-log";
   std::filesystem::create_directory(directory);
-  ReplayRecordTable table(map_persistent_memory(path));
+  ReplayRecordTable table({map_persistent_memory(path)});
   const auto slot = table.store_record({.disk = 7, .range = {0, kSectorBytes}, .sequence = 1});
   const auto count_records = [&] {
-    ReplayRecordTable successor(map_persistent_memory(path));
+    ReplayRecordTable successor({map_persistent_memory(path)});
     const auto records = successor.load_records();
     successor.close();
     return records.size();
@@ -25,12 +28,45 @@ TEST(PersistentMemory, RestoresTheRecordsOfADeletedDirectory) {
   EXPECT_EQ(count_records(), 1);
 
   std::filesystem::remove_all(directory);
-  table.restore_copy();
+  table.restore_copies();
   EXPECT_EQ(count_records(), 0);
   std::filesystem::create_directory(directory);
-  table.restore_copy();
+  table.restore_copies();
   EXPECT_EQ(count_records(), 1);
   std::filesystem::remove_all(directory);
+}
+
+class ReplayLogStorageTest : public testing::Test {
+ protected:
+  ReplayLogStorageTest() { std::filesystem::create_directory(directory); }
+  ~ReplayLogStorageTest() override {
+    open_storage().save_final_records("");
+    std::filesystem::remove_all(directory);
+  }
+
+  /// The socket directory does not exist.
+  ReplayLogStorage open_storage() const { return {directory, directory / "sockets"}; }
+  size_t count_writes() const { return ReplayLog(open_storage().load_config()).get_write_count(); }
+
+  const Path directory = fmt::format("{}replay-log-storage-{}", testing::TempDir(), getpid());
+  const std::vector<ReplayRecord> records{{.disk = 7, .range = {0, kSectorBytes}, .sequence = 1}};
+};
+
+TEST_F(ReplayLogStorageTest, KeepsRecordsWithoutAnyDirectory) {
+  std::filesystem::remove(directory);
+  ReplayLog(open_storage().load_config()).import_records(records);
+  EXPECT_EQ(count_writes(), 1);
+  open_storage().save_final_records(std::string(encode_records(records)));
+  EXPECT_EQ(count_writes(), 1);
+}
+
+TEST_F(ReplayLogStorageTest, MovesRecordsFromSharedMemoryToAFileAtAStop) {
+  ReplayLog(open_storage().load_config()).import_records(records);
+  open_storage().save_final_records(std::string(encode_records(records)));
+  const ReplayLogConfig config = open_storage().load_config();
+  EXPECT_EQ(config.final_records, encode_records(records));
+  config.on_final_records_unneeded();
+  EXPECT_EQ(count_writes(), 0);
 }
 
 }  // namespace

@@ -45,7 +45,7 @@ class ReplayLogTest : public testing::Test {
     bytes.resize(std::max(bytes.size(), min_bytes));
     return std::span(bytes);
   };
-  ReplayLog log{memory};
+  ReplayLog log{{.memories = {memory}}};
 };
 
 TEST_F(ReplayLogTest, KeepsAtMostTwiceTheUnrecordedWrites) {
@@ -60,14 +60,14 @@ TEST_F(ReplayLogTest, KeepsAtMostTwiceTheUnrecordedWrites) {
 }
 
 TEST_F(ReplayLogTest, DropsTheOldestWritesAtItsLimit) {
-  constexpr uint64_t kWriteCount = 2 * ReplayLog::kMaxWriteCount;
-  for (uint64_t sequence = 1; sequence <= kWriteCount; ++sequence) {
+  const uint64_t write_count = 2 * ReplayLogConfig().max_write_count;
+  for (uint64_t sequence = 1; sequence <= write_count; ++sequence) {
     add_write(sequence, 0);
-    ASSERT_LE(log.get_write_count(), ReplayLog::kMaxWriteCount);
+    ASSERT_LE(log.get_write_count(), ReplayLogConfig().max_write_count);
   }
   restart_server(0);
   restart_server(1);
-  EXPECT_EQ(log.take_suspect_writes(map, kDisk).back().record.sequence, kWriteCount);
+  EXPECT_EQ(log.take_suspect_writes(map, kDisk).back().record.sequence, write_count);
 }
 
 TEST_F(ReplayLogTest, DropsAWriteOnceTheRestartedServerHasBeenComparedWithAContinuousCopy) {
@@ -105,10 +105,37 @@ TEST_F(ReplayLogTest, LeavesOnlyTheUnrecordedWritesInItsMemory) {
   add_write(2, 1);
   log.handle_map(map);
   std::vector<std::byte> image = bytes;
-  ReplayLog successor([&](size_t) { return std::span(image); });
+  ReplayLog successor({.memories = {[&](size_t) { return std::span(image); }}});
   const std::vector<LoggedWrite> writes = successor.take_suspect_writes(map, kDisk);
   ASSERT_THAT(writes, SizeIs(1));
   EXPECT_EQ(writes[0].record.sequence, 2);
+}
+
+TEST_F(ReplayLogTest, MergesMemoriesThatDiffer) {
+  add_write(1, 0);
+  std::vector<std::byte> image = bytes;
+  log.erase_records({log.list_records([](DiskId) { return true; }).at(0).get_key()});
+  // It takes the same slot.
+  add_write(2, 0);
+  const PersistentMemory other_memory = [&](size_t min_bytes) {
+    image.resize(std::max(image.size(), min_bytes));
+    return std::span(image);
+  };
+  EXPECT_EQ(ReplayLog({.memories = {other_memory, memory}}).get_write_count(), 2);
+  EXPECT_EQ(ReplayLog({.memories = {other_memory}}).get_write_count(), 2);
+  EXPECT_EQ(ReplayLog({.memories = {memory}}).get_write_count(), 2);
+}
+
+TEST_F(ReplayLogTest, ListsServersUntilEveryCopyIsRecorded) {
+  for (pb::ServerEntry& server : *map.mutable_servers()) {
+    server.set_is_up(true);
+  }
+  add_write(1, 0);
+  log.raise_recorded_position(map, 0, /*incarnation=*/1, 1);
+  log.raise_recorded_position(map, 1, /*incarnation=*/2, 1);
+  EXPECT_THAT(log.list_unrecorded_servers(map), testing::ElementsAre(0, 1));
+  log.raise_recorded_position(map, 1, /*incarnation=*/1, 1);
+  EXPECT_THAT(log.list_unrecorded_servers(map), IsEmpty());
 }
 
 TEST_F(ReplayLogTest, AWriteIsAtRiskOnlyWithoutAReachableContinuousCopy) {

@@ -114,18 +114,36 @@ void HostNode::crash(CrashKind kind) {
   Node::crash(kind);
   if (kind == CrashKind::kPowerLoss) {
     delete_replay_file();
+    shared_memory_ = {};
   }
+}
+
+void HostNode::terminate() {
+  final_records_ = service->encode_replay_log();
+  crash();
+  shared_memory_ = {};
 }
 
 void HostNode::start_role(SimProcess& process, Network& network, MetadataStore& /*metadata*/) {
   open_state_file_ = state_file.open(process);
-  config.replay_memory = [this, mapped_file = replay_file_](size_t min_bytes) mutable {
+  config.replay_log.memories = {[this, mapped_file = replay_file_](size_t min_bytes) mutable {
     mapped_file = replay_file_;
     if (!is_socket_directory_full) {
       mapped_file->resize(std::max(mapped_file->size(), min_bytes));
     }
     return std::span(*mapped_file);
-  };
+  }};
+  if (has_shared_memory) {
+    config.replay_log.memories.emplace_back([this](size_t min_bytes) {
+      shared_memory_.resize(std::max(shared_memory_.size(), min_bytes));
+      return std::span(shared_memory_);
+    });
+  }
+  config.replay_log.final_records = final_records_;
+  config.replay_log.on_final_records_unneeded = nullptr;
+  if (!final_records_.empty()) {
+    config.replay_log.on_final_records_unneeded = [this] { final_records_.clear(); };
+  }
   config.guest_links.load_write_access = [this](const auto& path) { return writer_files_[path]; };
   config.guest_links.store_write_access = [this](const auto& path, const auto& contents) {
     writer_files_[path] = contents;

@@ -127,7 +127,12 @@ class HostNode final : public RoleNode<HostAgent, HostConfig> {
   /// Unlinks the file of the replay log. A running agent keeps its mapping.
   void delete_replay_file() { replay_file_ = std::make_shared<std::vector<std::byte>>(); }
 
+  /// Like SIGTERM. The agent's whole replay log then outlives a power loss.
+  void terminate();
+
   SimFile state_file;
+  /// The agent keeps a second copy of its replay log, which only a power loss ends.
+  bool has_shared_memory = true;
   /// The file of the replay log cannot grow.
   bool is_socket_directory_full = false;
 
@@ -137,6 +142,8 @@ class HostNode final : public RoleNode<HostAgent, HostConfig> {
 
   std::unique_ptr<StateFile> open_state_file_;
   std::shared_ptr<std::vector<std::byte>> replay_file_ = std::make_shared<std::vector<std::byte>>();
+  std::vector<std::byte> shared_memory_;
+  std::string final_records_;
   /// By socket path. See `GuestLinks`.
   std::map<std::string, std::string> writer_files_;
 };

@@ -9,9 +9,9 @@ Found by independent tests of rates (model-labelled).
 - **Test:** `DetachedMember.KeepsItsShareForItsLead`.
 - **Cost:** The other disks get that share up to 5 s later. [LIMIT-17](LIMIT-17-departed-share.md) has the cases that this missed.
 
-## Requests above a share's window: open
+## Requests above a share's window
 
-Each disk pays such a request at its own share, so several can complete in one window. These designs were calculated:
+The [ledger](limit-ledger.md) has since fixed this. Each disk pays such a request at its own share, so several can complete in one window. These designs were calculated:
 
 - **The manager gives large shares in turn.** A raised share must earn the request first, and then stays taken for the same time as its lead.
   That halves the throughput: 20 disks with requests of 1 MiB under a limit of 200 would wait 26 s or more, where P3 allows 23 s. P3 ranks higher.

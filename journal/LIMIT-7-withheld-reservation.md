@@ -10,7 +10,7 @@ Found by independent tests of rates (model-labelled).
   moment, because the lowest of a window hid the miss of disks that take turns.
 - **Test:** `AggregatedPolicy.ShortBurstsOfOtherDisksLeaveABusyOneTheReservation`, `WithheldReservation`, `AlternatingLoad`.
 - **Cost:** A disk that wakes up beside a saturating one needs two reports instead of one for its full share. Three optional fields.
-- **Open:** The policy still misses its reservation, now with a report, while load moves between its disks (1,264 to 1,556 of 2,000 IOPS in one run)
+- **Later fixed by the [ledger](limit-ledger.md):** The policy still misses its reservation, now with a report, while load moves between its disks (1,264 to 1,556 of 2,000 IOPS in one run)
   or a share is frozen. A silent host may be
   using its share, so P4 forbids giving it away. Load that moves would need the limit exchanged through a server, like the reservation.
 - **Failed attempt:** With a division every 50 ms instead of 500 ms, alternating load got 1,672 to 1,904 of 2,000 IOPS instead of 1,246 to 1,570, in one run each.

@@ -8,7 +8,7 @@ Found by a developer's test for [RESTORE-29](RESTORE-29-outdated-shares.md) (mod
 - **Test:** `RestoredShares.SilentHostKeeps*` and `restore_exceeds_aggregated_limit.py`.
 - **Cost:** The optional field `PolicyRecord.unreported_share`. Any host that is down keeps such a remainder withheld.
 
-## RESTORE-31 (open): a policy without a known attached disk
+## RESTORE-31: a policy without a known attached disk
 
-No report shows a remainder, so a disk that is attached after the restore gets the whole limit. `RestoredShares.SilentHostKeepsTheShareOfAPolicyWithoutAKnownDisk`
+The [ledger](limit-ledger.md) has since fixed this. No report shows a remainder, so a disk that is attached after the restore gets the whole limit. `RestoredShares.SilentHostKeepsTheShareOfAPolicyWithoutAKnownDisk`
 is an expected failure. Withholding the whole limit was not tried: any host that is down would then keep the VMs of every unused policy from starting.

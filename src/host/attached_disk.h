@@ -96,6 +96,8 @@ class AttachedDisk {
   /// See `LeadBound::set_fallback`.
   void invalidate_stored_lead(Task on_done);
   void raise_session_counter();
+  pb::LimitRecord::Rates get_limit_rates() const;
+  void handle_limit_record(const pb::LimitRecord& record);
   void handle_lost_state();
   void handle_exclusive();
   /// Ends the suspension of the replies, once the predecessor can no longer renew its lease.
@@ -146,6 +148,10 @@ class AttachedDisk {
   /// Pending while a lowered limit is not yet enforced for every window.
   Timer status_timer_;
   Timer ownership_timer_;
+  /// The disk's last shares of an aggregated policy. They apply beside the ledger while the timer
+  /// is pending, because the ledger does not know the window before the finalization.
+  Limits last_shares_;
+  Timer share_timer_{context_.loop, [this] { apply_policy(); }};
   Timer listen_timer_{context_.loop, [this] { is_listening_ ? restore_sockets() : start(); }};
   /// Pending while a session waits for the wall clock to reach its counter.
   Timer open_timer_{context_.loop, [this] { schedule_session_open(); }};

@@ -7,6 +7,7 @@
 #include "frontend/memory_budget.h"
 #include "host/flow_meter.h"
 #include "host/guest_links.h"
+#include "host/ledger_link.h"
 #include "host/state_store.h"
 #include "host/work_pacer.h"
 #include "protocol/manager_link.h"
@@ -42,6 +43,7 @@ struct HostContext {
   frontend::MemoryBudget client_memory{frontend::kMaxBorrowedProcessBytes};
   vhost::StopDeadlines stop_deadlines;
   WorkPacer pacer{loop};
+  LedgerLink ledger_link{loop, pool};
 };
 
 }  // namespace flowdisk::host

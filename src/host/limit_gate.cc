@@ -19,11 +19,31 @@ constexpr Duration kRecallTimeout = 3s;
 
 }  // namespace
 
-LimitGate::LimitGate(EventLoop& loop, StateStore& store, Timer& retry_timer)
+LimitGate::LimitGate(EventLoop& loop, StateStore& store, LedgerLink& ledger_link,
+                     Timer& retry_timer)
     : loop_(loop),
+      ledger_link_(ledger_link),
       retry_timer_(retry_timer),
       lead_bound_(loop, store, [this] { retry_timer_.start_soon(); }),
       delivery_timer_(loop, [this] { check_deliveries(); }) {}
+
+void LimitGate::set_shared_limits(SharedLimits limits) {
+  if (limits.ledger_token.empty()) {
+    account_.reset();
+  } else if (account_ && account_->get_ledger_token() == limits.ledger_token) {
+    account_->set_limits(std::move(limits));
+  } else {
+    account_.emplace(
+        loop_, ledger_link_, std::move(limits), [this] { return get_undelivered_cost(); },
+        retry_timer_);
+  }
+  retry_timer_.start_soon();
+}
+
+double LimitGate::get_fraction(RequestCost cost) const {
+  return std::max(limiter_.get_fraction(cost),
+                  account_ ? account_->get_fraction(cost).get_larger() : 0);
+}
 
 void LimitGate::restart(Duration lead) {
   const Time now = loop_.now();
@@ -89,10 +109,35 @@ void LimitGate::confirm_replies() {
 }
 
 pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestCost cost,
-                                                  Time arrival_time, Time dispatch_time) {
-  if (!limiter_.is_limited()) {
-    return pb::FlowReport::THROTTLE_NONE;
+                                                  Time arrival_time, Time dispatch_time,
+                                                  size_t completed_count) {
+  const bool is_reply = stage == Limiter::Stage::kReply;
+  if (has_own_limits()) {
+    if (const auto throttle = check_limiter(stage, cost, arrival_time, dispatch_time)) {
+      return throttle;
+    }
   }
+  if (account_ &&
+      !(is_reply ? account_->admit_reply(cost) : account_->admit_dispatch(cost, completed_count))) {
+    const WindowFraction fraction = account_->get_fraction(cost);
+    return fraction.bytes > fraction.units ? pb::FlowReport::THROTTLE_BANDWIDTH
+                                           : pb::FlowReport::THROTTLE_LIMIT;
+  }
+  if (has_own_limits()) {
+    known_start_time_ = is_reply ? std::nullopt : known_start_time_;
+    limiter_.charge(stage, cost, loop_.now());
+  }
+  return pb::FlowReport::THROTTLE_NONE;
+}
+
+void LimitGate::cancel_reply_wait() {
+  if (account_) {
+    account_->cancel_request();
+  }
+}
+
+pb::FlowReport::Throttle LimitGate::check_limiter(Limiter::Stage stage, RequestCost cost,
+                                                  Time arrival_time, Time dispatch_time) {
   const Time now = loop_.now();
   const bool is_reply = stage == Limiter::Stage::kReply;
   const Limiter::Release release = limiter_.get_release(
@@ -113,10 +158,6 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   if (is_reply && (is_suspended_ || !lead_bound_.ensure_covers(compute_max_lead(cost)))) {
     return pb::FlowReport::THROTTLE_LIMIT;
   }
-  if (is_reply) {
-    known_start_time_.reset();
-  }
-  limiter_.charge(stage, cost, now);
   return pb::FlowReport::THROTTLE_NONE;
 }
 
@@ -126,7 +167,7 @@ bool LimitGate::defer_reply(const frontend::Client& client, RequestCost cost) {
     return false;
   }
   Delivery& delivery = entry->second;
-  delivery.is_deferring |= limiter_.get_fraction(get_unread_cost() + cost) > kMaxUnreadFraction;
+  delivery.is_deferring |= get_fraction(get_unread_cost() + cost) > kMaxUnreadFraction;
   if (delivery.is_deferring) {
     refused_cost_.reset();
   }
@@ -139,7 +180,7 @@ bool LimitGate::is_deferring(const frontend::Client& client) const {
 }
 
 void LimitGate::record_reply(frontend::Client& client, RequestCost cost) {
-  if (!limiter_.is_limited() || !client.is_open()) {
+  if (!is_limited() || !client.is_open()) {
     return;
   }
   const Time now = loop_.now();
@@ -160,6 +201,9 @@ void LimitGate::record_inherited_reply(frontend::Client& client, RequestCost cos
   const Time now = loop_.now();
   known_start_time_.reset();
   limiter_.postpone_replies(cost, now - 2 * kLedgerWindow, now);
+  if (account_) {
+    account_->record_inherited_reply(cost);
+  }
   record_reply(client, cost);
 }
 
@@ -171,7 +215,8 @@ void LimitGate::record_close(const frontend::Client& client) {
 }
 
 Duration LimitGate::compute_worst_lead() const {
-  return limiter_.compute_max_lead({count_units(kMaxRequestBytes), kMaxRequestBytes});
+  const uint64_t bytes = has_large_predecessor_requests_ ? UINT32_MAX : kMaxRequestBytes;
+  return limiter_.compute_max_lead({count_units(bytes), bytes});
 }
 
 void LimitGate::Delivery::remove_oldest_replies(size_t kept_count) {
@@ -189,6 +234,14 @@ RequestCost LimitGate::get_unread_cost() const {
   RequestCost cost;
   for (const auto& [id, delivery] : deliveries_) {
     cost = delivery.is_lagging ? cost + delivery.unseen_cost : cost;
+  }
+  return cost;
+}
+
+RequestCost LimitGate::get_undelivered_cost() const {
+  RequestCost cost;
+  for (const auto& [id, delivery] : deliveries_) {
+    cost = delivery.undelivered_time ? cost + delivery.unseen_cost : cost;
   }
   return cost;
 }
@@ -237,7 +290,7 @@ void LimitGate::check_deliveries() {
   for (auto next = deliveries_.begin(); next != deliveries_.end();) {
     const Delivery& delivery = (next++)->second;
     delivery.client->set_backpressure(delivery.is_lagging &&
-                                      limiter_.get_fraction(unread_cost) > kMaxUnreadFraction);
+                                      get_fraction(unread_cost) > kMaxUnreadFraction);
     if (is_blocked && delivery.is_lagging &&
         loop_.now() > *delivery.undelivered_time + kRecallTimeout) {
       delivery.client->recall_replies();

@@ -1,5 +1,6 @@
 // Connects one disk's limiter to the clock, the state file and the client's sockets, so that the
-// limit also holds across crashes and pauses (journal/limiter.md).
+// limit also holds across crashes and pauses (journal/limiter.md). A disk of an aggregated policy
+// has a ledger account instead of the limiter.
 #pragma once
 
 #include <deque>
@@ -8,6 +9,7 @@
 
 #include "frontend/request.h"
 #include "host/lead_bound.h"
+#include "host/ledger_account.h"
 #include "qos/limiter.h"
 
 namespace flowdisk::host {
@@ -15,11 +17,15 @@ namespace flowdisk::host {
 class LimitGate {
  public:
   /// The gate starts `retry_timer` for the time at which a refused request may pass.
-  LimitGate(EventLoop& loop, StateStore& store, Timer& retry_timer);
+  LimitGate(EventLoop& loop, StateStore& store, LedgerLink& ledger_link, Timer& retry_timer);
 
   void set_limits(const Limits& limits) { limiter_.set_limits(limits, loop_.now()); }
-  bool is_limited() const { return limiter_.is_limited(); }
-  double get_fraction(RequestCost cost) const { return limiter_.get_fraction(cost); }
+  /// These apply besides the others. An empty `ledger_token` means none.
+  void set_shared_limits(SharedLimits limits);
+  /// Returns true if the limiter has a limit. Only such a one depends on the disk's earlier owners.
+  bool has_own_limits() const { return limiter_.is_limited(); }
+  bool is_limited() const { return has_own_limits() || account_; }
+  double get_fraction(RequestCost cost) const;
   /// Empties the budgets, and admits nothing for `lead`.
   void restart(Duration lead);
   /// Like `restart` with at least the present lead, for a predecessor whose lead is unknown.
@@ -36,9 +42,11 @@ class LimitGate {
   /// Records that `client` has sent a request.
   void record_arrival(const frontend::Client& client);
   /// Charges the request and returns `THROTTLE_NONE`, or returns what it must wait for.
-  /// `dispatch_time` matters at the reply stage only.
+  /// `dispatch_time` matters at the reply stage only, and `completed_count` at the other.
   pb::FlowReport::Throttle admit_request(Limiter::Stage stage, RequestCost cost, Time arrival_time,
-                                         Time dispatch_time);
+                                         Time dispatch_time, size_t completed_count);
+  /// Declares that no request waits at the reply stage.
+  void cancel_reply_wait();
 
   /// Returns true if a reply must wait until `client` has read its earlier ones. `is_deferring`
   /// then holds until it has, and `retry_timer` runs afterwards.
@@ -54,6 +62,10 @@ class LimitGate {
   Duration compute_max_lead(RequestCost cost) const { return limiter_.compute_max_lead(cost); }
   /// Returns the lead to assume for a predecessor that left no record.
   Duration compute_worst_lead() const;
+  /// Tells whether such a predecessor may have answered a request above `kMaxRequestBytes`.
+  void set_large_predecessor_requests(bool has_requests) {
+    has_large_predecessor_requests_ = has_requests;
+  }
   /// See `LeadBound::set_fallback`.
   void set_lead_fallback(Callback<void(Task)> fallback) {
     lead_bound_.set_fallback(std::move(fallback));
@@ -84,11 +96,16 @@ class LimitGate {
     void remove_oldest_replies(size_t kept_count);
   };
 
+  /// Like `admit_request`, for the limiter and without the charge.
+  pb::FlowReport::Throttle check_limiter(Limiter::Stage stage, RequestCost cost, Time arrival_time,
+                                         Time dispatch_time);
   /// Returns true if a tight budget has held a reply back since the oldest unseen one. It then
   /// has no room for a single late timestamp.
   bool is_budget_exhausted(const Delivery& delivery) const;
   /// Of all lagging clients.
   RequestCost get_unread_cost() const;
+  /// The same, with the replies that no check has found read yet.
+  RequestCost get_undelivered_cost() const;
   void confirm_replies();
   /// A paused or slow client sees its replies late, so they count from when it does.
   void postpone_unseen_replies(Delivery& delivery, Time now);
@@ -96,8 +113,10 @@ class LimitGate {
   void check_deliveries();
 
   EventLoop& loop_;
+  LedgerLink& ledger_link_;
   Timer& retry_timer_;
   Limiter limiter_;
+  std::optional<LedgerAccount> account_;
   LeadBound lead_bound_;
   Time start_time_;
   /// `start_time_` without the assumed leads. No value once another charge has followed those.
@@ -109,6 +128,7 @@ class LimitGate {
   /// By client ID.
   std::map<uint64_t, Delivery> deliveries_;
   bool is_suspended_ = false;
+  bool has_large_predecessor_requests_ = false;
   /// The latest arrival that found no unread reply, and the earliest time to look for another.
   Time read_time_;
   Time next_confirmation_time_;

@@ -28,7 +28,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       reconciler(catalog, writer, peers, feed, orphans, access, pool, config.name, stored.secret,
                  leadership.get_leader().restore_epoch()),
       grants(loop, flows, pool, peers, epoch),
-      shares(loop, catalog, writer, peers, feed, flows, config.name,
+      shares(loop, catalog, writer, peers, feed, flows, upgrade, config.name,
              [this] { return list_unreported_hosts(*this); }),
       migrations(
           loop, catalog, writer, peers, feed,

@@ -66,6 +66,10 @@ void apply_join(pb::ClusterMap& next, const JoinRequest& request) {
     const bool is_stale = is_store_stale(entry, request);
     for (pb::Group& group : *next.mutable_groups()) {
       restart_member(next.epoch(), group, request.server, is_stale);
+      if (pb::Member* member = find_mutable_member(group, request.server);
+          member != nullptr && is_upgrade_finalized(next)) {
+        member->set_restart_epoch(next.epoch());
+      }
     }
   }
   if (entry.incarnation() != request.incarnation) {

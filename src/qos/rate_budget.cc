@@ -24,12 +24,6 @@ Time compute_expiry(Time charge_time) {
   return std::chrono::ceil<std::chrono::milliseconds>(charge_time + kLedgerWindow);
 }
 
-double compute_fraction(uint64_t amount, uint64_t rate) {
-  return rate == 0 ? 0
-                   : static_cast<double>(amount) /
-                         (static_cast<double>(rate) * to_seconds(kPolicyWindow));
-}
-
 }  // namespace
 
 void RateBudget::set_rate(uint64_t rate, bool is_tight, Time now) {
@@ -116,7 +110,7 @@ void RateBudget::postpone_charge(uint64_t amount, Time charge_time, Time now) {
   for (uint64_t remainder = amount; remainder > 0 && entry != ledger_.begin();) {
     --entry;
     const uint64_t moved_amount = std::min(remainder, entry->amount);
-    used_fraction_ -= compute_fraction(moved_amount, std::max(entry->rate, rate_));
+    used_fraction_ -= compute_budget_fraction(moved_amount, std::max(entry->rate, rate_));
     entry->amount -= moved_amount;
     remainder -= moved_amount;
   }
@@ -144,10 +138,13 @@ Duration RateBudget::compute_lead(Time now) const {
   return lead;
 }
 
-double RateBudget::get_fraction(uint64_t amount) const { return compute_fraction(amount, rate_); }
+double RateBudget::get_fraction(uint64_t amount) const {
+  return compute_budget_fraction(amount, rate_);
+}
 
 double RateBudget::get_entry_fraction(const Entry& entry) const {
-  return compute_fraction(entry.amount, std::max(entry.rate, rate_)) + entry.unowned_fraction;
+  return compute_budget_fraction(entry.amount, std::max(entry.rate, rate_)) +
+         entry.unowned_fraction;
 }
 
 Time RateBudget::compute_accrual_time(uint64_t amount, Time start_time) const {

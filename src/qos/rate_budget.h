@@ -17,6 +17,13 @@ inline constexpr Duration kLedgerWindow = kPolicyWindow + 35ms;
 /// Pacing keeps up to this much unused time as credit.
 inline constexpr Duration kLimitBurst = 100ms;
 
+/// Returns the part of one window's budget. `rate` is per second; 0 means none.
+inline double compute_budget_fraction(uint64_t amount, uint64_t rate) {
+  return rate == 0 ? 0
+                   : static_cast<double>(amount) /
+                         (static_cast<double>(rate) * to_seconds(kPolicyWindow));
+}
+
 /// Pacing spreads the requests evenly, and a sliding ledger keeps every window within the budget
 /// exactly. After a start or a raise, the ledger counts the part of the past window that the disk
 /// did not own as used: a predecessor, or another disk of an aggregated policy, may have used it.

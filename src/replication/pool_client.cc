@@ -46,6 +46,17 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     pool_.links[server]->send_message(message);
   }
 
+  void set_ledger_callback(
+      Callback<void(ServerId, const pb::LedgerMessage&)> on_receipts) override {
+    on_receipts_ = std::move(on_receipts);
+  }
+
+  void send_ledger_message(ServerId server, pb::LedgerMessage draws) override {
+    pb::ClientMessage message;
+    *message.mutable_ledger() = std::move(draws);
+    pool_.links[server]->send_message(message);
+  }
+
   ReplayLog* get_replay_log() override { return &pool_.replay_log; }
 
   bool probe_server(ServerId server, Duration min_silence) override {
@@ -162,6 +173,12 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     }
   }
 
+  void handle_ledger_message(ServerId server, const pb::LedgerMessage& message) override {
+    if (on_receipts_) {
+      on_receipts_(server, message);
+    }
+  }
+
   void handle_route_change() override {
     for (ReplicatedSession* session : sessions_) {
       if (Replicator* replicator = session->get_replicator()) {
@@ -229,6 +246,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   std::optional<Time> last_failover_time_;
   Task on_progress_;
   Callback<void(const pb::PolicyDemands&)> on_demands_;
+  Callback<void(ServerId, const pb::LedgerMessage&)> on_receipts_;
   Timer map_timer_{pool_.loop, [this] { request_map(); }};
   Timer watermark_timer_{pool_.loop, [this] { send_watermarks(sessions_); }};
   Timer progress_timer_{pool_.loop, [this] { report_progress(); }};

@@ -113,6 +113,10 @@ struct SessionOptions {
   bool is_predecessor_released = false;
   /// Optional: returns `pb::Attachment::has_reserved_space`, which may change during the session.
   Callback<bool()> has_reserved_space;
+  /// For the servers to keep.
+  pb::LimitRecord limit_record;
+  /// Optional: gets each `pb::OpenReply::limit_record`, before the other callbacks of that reply.
+  Callback<void(const pb::LimitRecord&)> on_limit_record;
   /// Optional: a server knows an earlier session that the host has forgotten. This session
   /// may have moved above `counter`.
   Task on_unknown_predecessor;
@@ -140,6 +144,10 @@ class DiskSession {
   /// Other fragments wait meanwhile. Runs `on_raised` once every group is fenced. Requires that
   /// `on_exclusive` and any earlier `on_raised` have run.
   virtual void raise_counter(Task on_raised) = 0;
+  /// Replaces the rates of `SessionOptions::limit_record`, and sends it to the servers again.
+  virtual void publish_rates(const pb::LimitRecord::Rates& /*rates*/) {}
+  /// The same for `has_large_requests`. Returns true once every server that is up has it.
+  virtual bool announce_large_requests() { return true; }
   /// Sets `SessionOptions::is_predecessor_released`, and ends the wait for that owner's leases.
   virtual void handle_predecessor_release() {}
   /// Fails with the cause, as a predicate of the disk, unless `freeze_layer` may be called now.
@@ -255,6 +263,10 @@ class PoolClient {
   virtual void send_policy_demands(ServerId server, pb::PolicyDemands demands) = 0;
   /// Sets the receiver of the answers.
   virtual void set_demands_callback(Callback<void(const pb::PolicyDemands&)> on_demands) = 0;
+  /// The same two for the limit ledger. The receiver also gets the answering server.
+  virtual void send_ledger_message(ServerId /*server*/, pb::LedgerMessage /*draws*/) {}
+  virtual void set_ledger_callback(
+      Callback<void(ServerId, const pb::LedgerMessage&)> /*on_receipts*/) {}
   /// Returns null if this client logs no writes.
   virtual ReplayLog* get_replay_log() { return nullptr; }
   /// Makes the open sessions replay the writes that were imported into that log.

@@ -193,7 +193,32 @@ pb::OpenRequest ReplicatedSession::create_open_request() const {
   if (options_.view.ByteSizeLong() > 0) {
     *request.mutable_view() = options_.view;
   }
+  if (options_.limit_record.ByteSizeLong() > 0 && is_upgrade_finalized(*pool_.map)) {
+    *request.mutable_limit_record() = options_.limit_record;
+  }
   return request;
+}
+
+void ReplicatedSession::publish_rates(const pb::LimitRecord::Rates& rates) {
+  *options_.limit_record.mutable_rates() = rates;
+  publish_limit_record();
+}
+
+bool ReplicatedSession::announce_large_requests() {
+  if (!is_upgrade_finalized(*pool_.map)) {
+    return true;
+  }
+  if (!options_.limit_record.has_large_requests()) {
+    options_.limit_record.set_has_large_requests(true);
+    publish_limit_record();
+  }
+  return opener_ && opener_->is_limit_record_stored();
+}
+
+void ReplicatedSession::publish_limit_record() {
+  if (opener_ && !is_fenced_ && is_upgrade_finalized(*pool_.map)) {
+    opener_->set_limit_record(options_.limit_record);
+  }
 }
 
 void ReplicatedSession::open_groups() {
@@ -228,6 +253,9 @@ void ReplicatedSession::open_groups() {
 }
 
 void ReplicatedSession::handle_opened(ServerId server, const pb::OpenReply& reply) {
+  if (reply.has_limit_record() && options_.on_limit_record) {
+    options_.on_limit_record(reply.limit_record());
+  }
   LayerId top_layer = std::min<uint32_t>(reply.top_layer(), kMaxLayer);
   for (const pb::InDoubtRange& range : reply.in_doubt_ranges()) {
     top_layer = std::max(top_layer, std::min(get_layer(range.offset()), kMaxLayer));

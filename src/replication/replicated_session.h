@@ -24,6 +24,8 @@ class ReplicatedSession final : public DiskSession {
   void submit(Fragment fragment) override;
   void report_overdue(GroupId group) override;
   void raise_counter(Task on_raised) override;
+  void publish_rates(const pb::LimitRecord::Rates& rates) override;
+  bool announce_large_requests() override;
   void handle_predecessor_release() override;
   Result<> check_can_freeze() const override;
   void freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) override;
@@ -65,6 +67,7 @@ class ReplicatedSession final : public DiskSession {
   }
   void send_fragment(Fragment fragment);
   pb::OpenRequest create_open_request() const;
+  void publish_limit_record();
   void open_groups();
   void reopen_when_idle();
   void handle_opened(ServerId server, const pb::OpenReply& reply);

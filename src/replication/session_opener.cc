@@ -40,13 +40,30 @@ void SessionOpener::reopen(ServerId server) {
   review_timer_.start_soon();
 }
 
+void SessionOpener::set_limit_record(const pb::LimitRecord& record) {
+  *request_.mutable_limit_record() = record;
+  ++record_version_;
+  review_timer_.start_soon();
+}
+
+bool SessionOpener::is_limit_record_stored() const {
+  for (ServerId server = 0; server < servers_.size(); ++server) {
+    if (pool_.map->servers(server).is_up() &&
+        servers_[server].stored_record_version != record_version_) {
+      return false;
+    }
+  }
+  return !servers_.empty();
+}
+
 void SessionOpener::review() {
   servers_.resize(pool_.map->servers_size());
   for (ServerId server = 0; server < servers_.size(); ++server) {
     ServerProgress& progress = servers_[server];
     // A new map decides again which opens its groups need.
     if ((std::exchange(progress.must_send, false) && !has_new_map_) ||
-        progress.incarnation != pool_.map->servers(server).incarnation()) {
+        progress.incarnation != pool_.map->servers(server).incarnation() ||
+        progress.stored_record_version != record_version_) {
       send_open(server);
     }
   }
@@ -165,6 +182,7 @@ void SessionOpener::send_open(ServerId server) {
     return;
   }
   progress.send_time = pool_.loop.now();
+  progress.sent_record_version = record_version_;
   progress.call = pool_.links[server]->send_open(
       request_, std::bind_front(&SessionOpener::handle_reply, this, server, entry.incarnation()));
 }
@@ -190,6 +208,7 @@ void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
                                        reply.unanswered_servers().end());
     progress.sole_answered_incarnations.assign(reply.sole_answered_incarnations().begin(),
                                                reply.sole_answered_incarnations().end());
+    progress.stored_record_version = progress.sent_record_version;
     progress.reply_epoch = reply.map_epoch();
     progress.in_doubt_ranges.clear();
     for (const pb::InDoubtRange& range : reply.in_doubt_ranges()) {

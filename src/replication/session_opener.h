@@ -27,6 +27,9 @@ class SessionOpener {
   }
   /// Opens the session again on a server that does not know it.
   void reopen(ServerId server);
+  /// Opens the session again on every server, with `record`.
+  void set_limit_record(const pb::LimitRecord& record);
+  bool is_limit_record_stored() const;
   bool are_all_groups_fenced() const { return unfenced_count_ == 0; }
   /// See `DiskSession::get_fence_delay`.
   Duration get_fence_delay() const {
@@ -38,6 +41,9 @@ class SessionOpener {
     ServerLink::CallId call = 0;
     /// The process that the map named when the latest successful open was sent.
     std::optional<uint64_t> incarnation;
+    /// `record_version_` of the latest open, and of the latest successful one.
+    uint64_t sent_record_version = 0;
+    std::optional<uint64_t> stored_record_version;
     /// The map epoch of the latest successful reply.
     Epoch reply_epoch = 0;
     std::multimap<GroupId, ByteRange> in_doubt_ranges;
@@ -79,6 +85,7 @@ class SessionOpener {
 
   PoolView& pool_;
   pb::OpenRequest request_;
+  uint64_t record_version_ = 0;
   Callbacks callbacks_;
   std::vector<ServerProgress> servers_;
   /// Indexed by group.

@@ -3,12 +3,15 @@
 
 #include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
 
 using Json = nlohmann::json;
+
+/// Its disks have shares of an aggregated limit, instead of accounts in a ledger.
+const ClusterOptions kUnfinalizedPool{.pool_version = kThirdPoolVersion};
+const auto kPoolVersions = testing::Values(kThirdPoolVersion, kCurrentPoolVersion);
 
 /// Returns the rate of all disks together.
 double measure_total_rate(SimCluster& cluster, check::Period period) {
@@ -24,7 +27,8 @@ std::ranges::minmax_result<double> measure_window_range(SimCluster& cluster, che
   std::vector<double> rates;
   for (int step = 0; period.start + step * 0.1 + 5 <= period.end; ++step) {
     const double start = period.start + step * 0.1;
-    rates.push_back(measure_total_rate(cluster, {start, start + 5}));
+    // A window has whole units, but its length has a rounding error.
+    rates.push_back(std::round(5 * measure_total_rate(cluster, {start, start + 5})) / 5);
   }
   return std::ranges::minmax(rates);
 }
@@ -188,7 +192,7 @@ TEST_P(AggregatedReservation, FollowsDemandWhicheverServerIsDown) {
 }
 
 TEST(AggregatedPolicy, ReportsAReservationThatAFrozenLimitShareWithholds) {
-  SimCluster cluster;
+  SimCluster cluster(kUnfinalizedPool);
   create_aggregated_policy(cluster, "limit", 2000);
   call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"reservation", 1000}});
   const auto& disks = cluster.get_disks();
@@ -212,13 +216,15 @@ TEST(AggregatedPolicy, ReportsAReservationThatAFrozenLimitShareWithholds) {
   EXPECT_THAT(unmet_seconds, testing::AllOf(testing::Gt(1), testing::Lt(15)));
 }
 
-/// The parameter tells whether the disk is also deleted.
-class DetachedMember : public testing::TestWithParam<bool> {};
+/// The first parameter tells whether the disk is also deleted.
+class DetachedMember : public testing::TestWithParam<std::tuple<bool, PoolVersion>> {};
 
-INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, DetachedMember, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, DetachedMember,
+                         testing::Combine(testing::Bool(), kPoolVersions));
 
 TEST_P(DetachedMember, KeepsItsShareForItsLead) {
-  SimCluster cluster;
+  const auto [is_deleted, pool_version] = GetParam();
+  SimCluster cluster({.pool_version = pool_version});
   create_aggregated_policy(cluster, "limit", 200);
   SimDisk& detached = *cluster.get_disks()[0];
   const double start = cluster.run_period(7s).start;
@@ -226,7 +232,7 @@ TEST_P(DetachedMember, KeepsItsShareForItsLead) {
   detached.get_client().close();
   cluster.run_for(100ms);
   call_api_checked(cluster, "POST", "/v1/disks/" + detached.get_name() + "/detach", Json::object());
-  if (GetParam()) {
+  if (is_deleted) {
     call_api_checked(cluster, "DELETE", "/v1/disks/" + detached.get_name());
   }
   cluster.get_disks()[1]->start_workload(kSectorFlood);
@@ -234,23 +240,25 @@ TEST_P(DetachedMember, KeepsItsShareForItsLead) {
   EXPECT_THAT(highest, testing::AllOf(testing::Le(200), testing::Ge(195)));
 }
 
-/// The parameter names what follows the departure of a disk from the policy.
-class DepartedMember : public testing::TestWithParam<std::string> {};
+/// The first parameter names what follows the departure of a disk from the policy.
+class DepartedMember : public testing::TestWithParam<std::tuple<std::string, PoolVersion>> {};
 
-INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, DepartedMember,
-                         testing::Values("nothing", "policy_change", "leader_change"));
+INSTANTIATE_TEST_SUITE_P(
+    AggregatedPolicy, DepartedMember,
+    testing::Combine(testing::Values("nothing", "policy_change", "leader_change"), kPoolVersions));
 
 TEST_P(DepartedMember, KeepsItsShareForAWindow) {
-  SimCluster cluster;
+  const auto [next_event, pool_version] = GetParam();
+  SimCluster cluster({.pool_version = pool_version});
   create_aggregated_policy(cluster, "limit", 200);
   SimDisk& departed = *cluster.get_disks()[0];
   const double start = cluster.run_period(7s).start;
   ASSERT_TRUE(departed.get_client().execute_request(check::RequestType::kRead, {0, 3840 * kKiB}));
   call_api_checked(cluster, "PUT", "/v1/disks/" + departed.get_name() + "/policy",
                    {{"limit", 0}, {"leave_policy", true}});
-  if (GetParam() == "policy_change") {
+  if (next_event == "policy_change") {
     call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"weight", 2}});
-  } else if (GetParam() == "leader_change") {
+  } else if (next_event == "leader_change") {
     cluster.find_leader()->restart();
   }
   cluster.get_disks()[1]->start_workload(kSectorFlood);
@@ -259,7 +267,7 @@ TEST_P(DepartedMember, KeepsItsShareForAWindow) {
 }
 
 TEST(AggregatedPolicy, SourceOfAMigrationKeepsDrainingUnderANewLeader) {
-  SimCluster cluster;
+  SimCluster cluster(kUnfinalizedPool);
   create_aggregated_policy(cluster, "limit", 200);
   SimDisk& disk = *cluster.get_disks()[0];
   cluster.get_disks()[1]->start_workload(kSectorFlood);
@@ -280,7 +288,7 @@ TEST(AggregatedPolicy, SourceOfAMigrationKeepsDrainingUnderANewLeader) {
 
 class RestoredShares : public testing::Test {
  protected:
-  RestoredShares() {
+  explicit RestoredShares(const ClusterOptions& options = kUnfinalizedPool) : cluster(options) {
     call_api_checked(cluster, "POST", "/v1/policies",
                      {{"name", "tenant"}, {"type", "aggregated"}, {"bandwidth", 200 * kUnitBytes}});
   }
@@ -403,15 +411,22 @@ TEST_F(RestoredShares, LateDiskKeepsAnIdleShareIfASilentHostHasTheTotal) {
   EXPECT_GE(measure_rate(cluster, late, 5s), 4);
 }
 
-TEST_F(RestoredShares, SilentHostKeepsTheShareOfAPolicyWithoutAKnownDisk) {
+class RestoredLedger : public RestoredShares {
+ protected:
+  RestoredLedger() : RestoredShares({}) {}
+};
+
+TEST_F(RestoredLedger, CountsADiskOfASilentHostThatTheBackupLacks) {
   const std::vector<MetadataEntry> backup = read_metadata(cluster);
   start_reads(add_member(1));
   disconnect_from_managers(1);
   restore_backup(backup);
   cluster.run_for(10s);
   start_reads(add_member(0));
-  expect_unless_open_bug("RESTORE-31", measure_window_range(cluster, cluster.run_period(8s)).max,
-                         testing::Le(200));
+  EXPECT_LE(measure_window_range(cluster, cluster.run_period(8s)).max, 200);
+  for (const auto& disk : cluster.get_disks()) {
+    EXPECT_GE(measure_rate(cluster, *disk, 5s), 95);
+  }
 }
 
 TEST(AggregatedPolicy, ShortBurstsOfOtherDisksLeaveABusyOneTheReservation) {
@@ -437,7 +452,7 @@ INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, WithheldReservation,
                          testing::Values("limit", "bandwidth"));
 
 TEST_P(WithheldReservation, IsReportedWhileASilentHostHoldsTheShare) {
-  SimCluster cluster;
+  SimCluster cluster(kUnfinalizedPool);
   create_aggregated_policy(cluster, GetParam(), GetParam() == "limit" ? 2000 : 2000 * kUnitBytes);
   call_api_checked(cluster, "PUT", "/v1/policies/tenant", {{"reservation", 1000}});
   const auto& disks = cluster.get_disks();

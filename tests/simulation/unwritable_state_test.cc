@@ -1,6 +1,5 @@
 // A host agent whose state file cannot be written keeps its disks and its promises.
 #include "simulation/host_support.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -158,7 +157,7 @@ TEST(UnsavedLimit, HoldsAfterARestartWithoutAManager) {
   host.restart();
   disk.start_workload(kSectorFlood);
   cluster.run_for(10s);
-  expect_unless_open_bug("AGENT-4", measure_rate(cluster, disk, 5s), testing::Le(200));
+  EXPECT_THAT(measure_rate(cluster, disk, 5s), testing::AllOf(testing::Le(200), testing::Ge(195)));
 }
 
 TEST(SparseDeviceFile, StatusListsTheWarningOfAServerThatServes) {

@@ -2,7 +2,6 @@
 #include <filesystem>
 
 #include "simulation/host_support.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -121,8 +120,7 @@ TEST(VhostUser, LimitHoldsAcrossARestartAfterAReadOfSeveralParts) {
     return disk.measure_period({start_seconds, start_seconds + 5}).units_per_second;
   };
   EXPECT_LE(measure_rate_after_restart(/*is_state_lost=*/false), kLimit);
-  expect_unless_open_bug("LIMIT-19", measure_rate_after_restart(/*is_state_lost=*/true),
-                         testing::Le(kLimit));
+  EXPECT_LE(measure_rate_after_restart(/*is_state_lost=*/true), kLimit);
 }
 
 TEST(VhostUser, SuspendingALimitedGuestTakesASecondAndKeepsTheLimit) {

@@ -359,7 +359,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                   {"vhost_user_socket", make_nullable(status->vhost_user_socket())}};
     }
     return fail(ErrorCode::kUnavailable,
-                disk->is_awaiting_share()
+                state_.catalog.is_awaiting_share(*disk)
                     ? "disks on silent hosts hold the whole limit of its aggregated policy"
                     : "the host has not confirmed the export");
   }

@@ -144,18 +144,18 @@ Result<> DiskPlanner::assign_named_policy(pb::DiskRecord& disk, const std::strin
   const auto policy = resolve_policy(state_.catalog, name);
   FLOWDISK_RETURN_IF_ERROR(policy);
   // The host keeps enforcing these until the disk has a share of an aggregated policy.
-  *disk.mutable_rates() = pb::FlowPolicy(state_.catalog.get_enforced_rates(disk));
+  *disk.mutable_rates() = state_.catalog.get_enforced_rates(disk);
   disk.set_policy_name(name);
-  reset_share(disk, (*policy)->is_aggregated());
+  reset_share(disk, state_.catalog.uses_shares(disk));
   return check_share_sizes(
       **policy, state_.catalog.get_policy_disks(name).size() + ++new_member_counts_[name]);
 }
 
-void DiskPlanner::reset_share(pb::DiskRecord& disk, bool is_aggregated) const {
+void DiskPlanner::reset_share(pb::DiskRecord& disk, bool uses_shares) const {
   disk.clear_share_ceiling();
   disk.clear_is_share_estimated();
-  disk.set_policy_revision(is_aggregated ? 0 : change_.get_revision());
-  disk.set_is_awaiting_share(is_aggregated && (disk.host().empty() || disk.is_awaiting_share()));
+  disk.set_policy_revision(uses_shares ? 0 : change_.get_revision());
+  disk.set_is_awaiting_share(uses_shares && (disk.host().empty() || disk.is_awaiting_share()));
 }
 
 }  // namespace flowdisk

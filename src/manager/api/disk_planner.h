@@ -28,7 +28,7 @@ class DiskPlanner {
  private:
   Result<> assign_own_rates(pb::DiskRecord& disk, const RateChange& rate_change);
   Result<> assign_named_policy(pb::DiskRecord& disk, const std::string& name);
-  void reset_share(pb::DiskRecord& disk, bool is_aggregated) const;
+  void reset_share(pb::DiskRecord& disk, bool uses_shares) const;
 
   LeaderState& state_;
   const std::string& client_name_;

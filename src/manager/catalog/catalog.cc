@@ -80,6 +80,15 @@ Result<> Catalog::apply_disk(std::string_view name, const std::optional<std::str
     update_indexes(*after, true);
   }
   notify_observers(before ? &*before : nullptr, after);
+  // The other disks' parts of an aggregated reservation follow the number of disks.
+  if (!before || before->policy_name() != (after != nullptr ? after->policy_name() : "")) {
+    for (const pb::DiskRecord* disk : {before ? &std::as_const(*before) : nullptr, after}) {
+      if (disk != nullptr && !uses_shares_ && is_aggregated(*disk) &&
+          get_configured_rates(*disk).reservation() > 0) {
+        notify_policy_disks(disk->policy_name());
+      }
+    }
+  }
   return {};
 }
 
@@ -115,10 +124,23 @@ Result<> Catalog::apply_policy(std::string_view name, const std::optional<std::s
   }
   policies_[std::string(name)] = std::move(record);
   total_reservation_ += get_policy_reservation(name);
+  notify_policy_disks(name);
+  return {};
+}
+
+void Catalog::notify_policy_disks(std::string_view name) {
   for (const DiskId id : get_policy_disks(name)) {
     notify_observers(find_disk(id), find_disk(id));
   }
-  return {};
+}
+
+void Catalog::end_shares() {
+  uses_shares_ = false;
+  for (const auto& [name, policy] : policies_) {
+    if (policy.is_aggregated()) {
+      notify_policy_disks(name);
+    }
+  }
 }
 
 void Catalog::update_indexes(const pb::DiskRecord& disk, bool is_added) {
@@ -203,8 +225,16 @@ bool Catalog::is_aggregated(const pb::DiskRecord& disk) const {
   return policy != nullptr && policy->is_aggregated();
 }
 
-const pb::FlowPolicy& Catalog::get_enforced_rates(const pb::DiskRecord& disk) const {
-  return is_aggregated(disk) ? disk.rates() : get_configured_rates(disk);
+pb::FlowPolicy Catalog::get_enforced_rates(const pb::DiskRecord& disk) const {
+  if (uses_shares(disk)) {
+    return disk.rates();
+  }
+  pb::FlowPolicy rates = get_configured_rates(disk);
+  if (is_aggregated(disk)) {
+    rates.set_reservation(rates.reservation() /
+                          std::max<size_t>(1, get_policy_disks(disk.policy_name()).size()));
+  }
+  return rates;
 }
 
 const pb::FlowPolicy& Catalog::get_configured_rates(const pb::DiskRecord& disk) const {
@@ -214,9 +244,8 @@ const pb::FlowPolicy& Catalog::get_configured_rates(const pb::DiskRecord& disk) 
 
 uint64_t Catalog::get_attachment_revision(const pb::DiskRecord& disk) const {
   const pb::PolicyRecord* policy = find_policy(disk.policy_name());
-  return policy != nullptr && !policy->is_aggregated()
-             ? std::max(disk.revision(), policy->revision())
-             : disk.revision();
+  return policy != nullptr && !uses_shares(disk) ? std::max(disk.revision(), policy->revision())
+                                                 : disk.revision();
 }
 
 uint64_t Catalog::get_policy_revision(const pb::DiskRecord& disk) const {
@@ -224,7 +253,7 @@ uint64_t Catalog::get_policy_revision(const pb::DiskRecord& disk) const {
   if (policy == nullptr || disk.policy_revision() >= policy->revision()) {
     return disk.policy_revision();
   }
-  return policy->is_aggregated() ? std::numeric_limits<uint64_t>::max() : policy->revision();
+  return uses_shares(disk) ? std::numeric_limits<uint64_t>::max() : policy->revision();
 }
 
 uint64_t Catalog::get_dedicated_reservation(const pb::DiskRecord& disk) const {

@@ -60,11 +60,19 @@ class Catalog {
   const DiskIdSet& get_policy_disks(std::string_view policy_name) const;
 
   bool is_aggregated(const pb::DiskRecord& disk) const;
-  /// Returns what the disk's host enforces.
-  const pb::FlowPolicy& get_enforced_rates(const pb::DiskRecord& disk) const;
+  /// From now on the servers' ledgers enforce the aggregated limits. Until the pool's upgrade is
+  /// finalized, each disk has a share of them instead.
+  void end_shares();
+  bool uses_shares(const pb::DiskRecord& disk) const { return uses_shares_ && is_aggregated(disk); }
+  bool is_awaiting_share(const pb::DiskRecord& disk) const {
+    return uses_shares_ && disk.is_awaiting_share();
+  }
+  /// Returns what the disk's host enforces. Under an aggregated policy, that is an even part of the
+  /// reservation, and the limits of the policy or the disk's shares of them.
+  pb::FlowPolicy get_enforced_rates(const pb::DiskRecord& disk) const;
   /// Returns the disk's own or named policy.
   const pb::FlowPolicy& get_configured_rates(const pb::DiskRecord& disk) const;
-  /// Returns the revision of the disk together with its dedicated policy.
+  /// Returns the revision of the disk together with its named policy.
   uint64_t get_attachment_revision(const pb::DiskRecord& disk) const;
   /// Returns the first attachment revision with the current policy, or `UINT64_MAX` if none has it.
   uint64_t get_policy_revision(const pb::DiskRecord& disk) const;
@@ -81,6 +89,7 @@ class Catalog {
   Result<> apply_former_disk(NameMap<pb::DiskRecord>& disks, std::string_view id,
                              const std::optional<std::string>& value);
   Result<> apply_policy(std::string_view name, const std::optional<std::string>& value);
+  void notify_policy_disks(std::string_view name);
   void update_indexes(const pb::DiskRecord& disk, bool is_added);
   void notify_observers(const pb::DiskRecord* before, const pb::DiskRecord* after);
 
@@ -95,6 +104,7 @@ class Catalog {
   NameMap<DiskIdSet> disks_by_host_;
   NameMap<DiskIdSet> disks_by_policy_;
   uint64_t total_reservation_ = 0;
+  bool uses_shares_ = true;
   std::vector<Observer> observers_;
 };
 

@@ -464,7 +464,7 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
         disk->set_restored_name_revision(attachment.revision());
       }
       disk->set_deletion_count(std::max(disk->deletion_count(), attachment.deletion_count()));
-      if (catalog_.is_aggregated(*disk)) {
+      if (catalog_.uses_shares(*disk)) {
         adopt_share(attachment, *disk);
       }
       change.put_disk_and_revoke(*disk, get_oldest_owner_epoch(*disk));
@@ -486,7 +486,7 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
                                    disk->name(), disk->size_bytes()),
                        host);
     } else if (disk && disk->is_share_estimated() && disk->host() == host &&
-               disk->attach_epoch() == attachment.attach_epoch() && catalog_.is_aggregated(*disk) &&
+               disk->attach_epoch() == attachment.attach_epoch() && catalog_.uses_shares(*disk) &&
                has_policy_share(attachment, secret_, disk->policy_name()) &&
                written_names.insert(disk->name()).second) {
       adopt_share(attachment, *disk);

@@ -178,7 +178,7 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   const bool is_held = is_owner && is_token_held(disk);
   // A host that already stands by must not release its export while it waits for the ownership.
   const bool keeps_standby = is_held && update.is_complete() && find_status(disk, host) != nullptr;
-  if (disk.is_awaiting_share() || (is_held && !keeps_standby)) {
+  if (catalog_.is_awaiting_share(disk) || (is_held && !keeps_standby)) {
     return;
   }
   pb::Attachment& attachment = *update.add_attachments() = describe_session(disk, host);
@@ -209,6 +209,10 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
     shared.set_bandwidth_bytes(catalog_.get_configured_rates(disk).bandwidth_bytes());
   } else if (catalog_.is_aggregated(disk)) {
     attachment.set_policy_token(compute_policy_token(secret_, disk.policy_name()));
+  }
+  if (catalog_.is_aggregated(disk) && !catalog_.uses_shares(disk) &&
+      (attachment.policy().limit() != 0 || attachment.policy().bandwidth_bytes() != 0)) {
+    attachment.set_ledger_token(compute_policy_token(secret_, disk.policy_name()));
   }
   if (!is_owner || is_held) {
     attachment.set_is_standby(true);

@@ -117,7 +117,7 @@ void FlowTable::handle_disk_changed(const pb::DiskRecord* before, const pb::Disk
     flow = {.host = host, .total_units = flow.total_units};
   }
   flow.disk = after;
-  const pb::FlowPolicy& rates = catalog_.get_enforced_rates(*after);
+  const pb::FlowPolicy rates = catalog_.get_enforced_rates(*after);
   flow.reservation = static_cast<double>(rates.reservation());
   flow.policy_reservation =
       static_cast<double>(catalog_.get_configured_rates(*after).reservation());

@@ -200,7 +200,7 @@ struct ShareBalancer::Member {
 
 ShareBalancer::ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& writer,
                              const PeerTable& peers, AttachmentFeed& feed, const FlowTable& flows,
-                             std::string manager_name,
+                             const UpgradeControl& upgrade, std::string manager_name,
                              Callback<std::vector<std::string>()> list_unreported_hosts)
     : loop_(loop),
       catalog_(catalog),
@@ -208,8 +208,13 @@ ShareBalancer::ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& w
       peers_(peers),
       feed_(feed),
       flows_(flows),
+      upgrade_(upgrade),
       manager_name_(std::move(manager_name)),
       list_unreported_hosts_(std::move(list_unreported_hosts)) {
+  if (upgrade.is_finalized()) {
+    catalog.end_shares();
+    return;
+  }
   for (const auto& [name, policy] : catalog.get_policies()) {
     if (policy.has_shares()) {
       inherit_departed_shares(policy);
@@ -246,7 +251,7 @@ void ShareBalancer::handle_disk_changed(const pb::DiskRecord* before, const pb::
     if (after == nullptr && before->is_share_estimated() &&
         has_attached_estimate(before->policy_name())) {
       policies_to_estimate_.insert(before->policy_name());
-    } else if (has_left && catalog_.is_aggregated(*before) && before->policy_revision() != 0) {
+    } else if (has_left && catalog_.uses_shares(*before) && before->policy_revision() != 0) {
       departed_shares_.push_back(
           {before->policy_name(), before->policy_revision(), get_recorded_ceiling(*before),
            expiry ? expiry.mapped() : loop_.now() + kLedgerWindow,
@@ -257,7 +262,7 @@ void ShareBalancer::handle_disk_changed(const pb::DiskRecord* before, const pb::
       });
     }
   }
-  if (after != nullptr && catalog_.is_aggregated(*after) && !is_round_running_) {
+  if (after != nullptr && catalog_.uses_shares(*after) && !is_round_running_) {
     timer_.start_no_later_than(loop_.now() + kStepInterval);
   }
 }
@@ -273,6 +278,9 @@ void ShareBalancer::apply_released_lead(const pb::DiskRecord& disk) {
 }
 
 void ShareBalancer::start_round() {
+  if (upgrade_.is_finalized()) {
+    return catalog_.end_shares();
+  }
   is_round_running_ = true;
   auto next_round_time = std::make_shared<Time>();
   writer_.submit(

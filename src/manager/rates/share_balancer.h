@@ -1,4 +1,5 @@
-// Keeps the shares of each aggregated limit in line with its disks' demand.
+// Keeps the shares of each aggregated limit in line with its disks' demand, until the pool's
+// upgrade is finalized. Hosts and servers of 0.2.1 know no limit ledger.
 //
 // A share is an ordinary limit that the host stores and enforces by itself, so the policy's limit
 // holds with every manager down. journal/aggregated-policies.md compares the alternatives.
@@ -13,7 +14,8 @@ namespace flowdisk {
 class ShareBalancer {
  public:
   ShareBalancer(EventLoop& loop, Catalog& catalog, CatalogWriter& writer, const PeerTable& peers,
-                AttachmentFeed& feed, const FlowTable& flows, std::string manager_name,
+                AttachmentFeed& feed, const FlowTable& flows, const UpgradeControl& upgrade,
+                std::string manager_name,
                 Callback<std::vector<std::string>()> list_unreported_hosts);
 
  private:
@@ -49,11 +51,12 @@ class ShareBalancer {
   bool has_share_expired(const pb::DiskRecord& disk);
 
   EventLoop& loop_;
-  const Catalog& catalog_;
+  Catalog& catalog_;
   CatalogWriter& writer_;
   const PeerTable& peers_;
   const AttachmentFeed& feed_;
   const FlowTable& flows_;
+  const UpgradeControl& upgrade_;
   const std::string manager_name_;
   Callback<std::vector<std::string>()> list_unreported_hosts_;
   const Time start_time_ = loop_.now();

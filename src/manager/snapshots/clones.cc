@@ -28,9 +28,9 @@ pb::DiskRecord derive_successor(const Catalog& catalog, const pb::DiskRecord& di
   // It needs no admission, because it takes over the room of `disk`.
   successor.set_has_reserved_space(disk.has_reserved_space());
   // It waits for its share of an aggregated policy, as a new disk does.
-  const bool is_aggregated = catalog.is_aggregated(disk);
-  successor.set_policy_revision(is_aggregated ? 0 : disk.policy_revision());
-  successor.set_is_awaiting_share(is_aggregated);
+  const bool uses_shares = catalog.uses_shares(disk);
+  successor.set_policy_revision(uses_shares ? 0 : disk.policy_revision());
+  successor.set_is_awaiting_share(uses_shares);
   // The guards of the libvirt hook concern the name.
   successor.set_previous_host(disk.previous_host());
   successor.set_has_libvirt_domain(disk.has_libvirt_domain());

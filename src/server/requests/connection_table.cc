@@ -224,6 +224,10 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     io_.handle_overdue_report(*connection, message.overdue_report());
     return {};
   }
+  if (message.has_ledger() && !connection->host_name.empty()) {
+    ledgers_.handle_draws(connection, message.ledger());
+    return {};
+  }
   if (message.has_policy_demands() && !connection->host_name.empty()) {
     pb::ClientMessage reply;
     *reply.mutable_policy_demands() =

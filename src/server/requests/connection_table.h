@@ -6,6 +6,7 @@
 
 #include "forwarding/forwarder.h"
 #include "server/device/policy_demand_table.h"
+#include "server/limits/ledger_service.h"
 #include "server/membership/membership.h"
 #include "server/requests/io_service.h"
 
@@ -18,6 +19,7 @@ class ConnectionTable {
   ~ConnectionTable();
 
   void add_connection(std::unique_ptr<Connection> accepted);
+  void handle_map() { ledgers_.handle_map(); }
   /// Sends a `pb::ServerNotice` to every host.
   void notify_all_hosts() { notify_hosts_since(Time::min()); }
   /// The same for the connections that have recently sent a frame.
@@ -57,6 +59,7 @@ class ConnectionTable {
   Membership& membership_;
   Forwarder forwarder_;
   PolicyDemandTable policy_demands_{context_.loop};
+  LedgerService ledgers_{context_.loop, context_.maps};
   std::map<uint64_t, SharedConnection> connections_;
   uint64_t next_id_ = 0;
   uint64_t activity_count_ = 0;

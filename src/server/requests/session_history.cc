@@ -70,6 +70,7 @@ absl::flat_hash_map<DiskId, Version> SessionHistory::list_latest_watermarks() co
 void SessionHistory::drop_disk(DiskId disk) {
   disks_.erase(disk);
   layers_.drop_disk(disk);
+  limit_records_.drop_disk(disk);
 }
 
 FenceSnapshot SessionHistory::list_fences() const {

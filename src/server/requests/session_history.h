@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "server/layers/layer_registry.h"
+#include "server/limits/limit_record_table.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
@@ -49,6 +50,7 @@ class SessionHistory {
   /// The fences carry it to other servers.
   LayerRegistry& get_layers() { return layers_; }
   const LayerRegistry& get_layers() const { return layers_; }
+  LimitRecordTable& get_limit_records() { return limit_records_; }
 
   /// These three serve server/sync/fence_transfer.h. `fence` is the stored one.
   FenceSnapshot list_fences() const;
@@ -78,6 +80,7 @@ class SessionHistory {
 
   BlockStore& store_;
   LayerRegistry layers_{store_};
+  LimitRecordTable limit_records_;
   absl::flat_hash_map<DiskId, Disk> disks_;
   absl::flat_hash_map<GroupId, Join> joins_;
 };

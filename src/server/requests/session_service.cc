@@ -88,6 +88,8 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
     return;
   }
   encode_session(previous_fence, reply.mutable_fence());
+  context.access.get_history().get_limit_records().exchange_record(request, reply,
+                                                                   context.loop.now());
   const pb::LayerState& layers = context.access.get_layers().get_state(request.disk());
   reply.set_top_layer(layers.top_layer());
   reply.set_sealed_layer(layers.sealed_layer());

@@ -11,10 +11,11 @@ using testing::ElementsAre;
 constexpr uint64_t kLimit = 1200;
 const std::string kNames[] = {"a", "b", "c"};
 
-/// Each host has one disk of the policy, named like the host.
+/// Each host has one disk of the policy, named like the host. Shares exist only until the pool's
+/// upgrade is finalized.
 class AggregatedPolicy : public ControlPlaneTest {
  protected:
-  explicit AggregatedPolicy(uint64_t seed = 1) : ControlPlaneTest(seed) {
+  explicit AggregatedPolicy(uint64_t seed = 1) : ControlPlaneTest(seed, kThirdPoolVersion) {
     send_request(
         "POST", "/v1/policies",
         {{"name", "tenant"}, {"type", "aggregated"}, {"reservation", 600}, {"limit", kLimit}});

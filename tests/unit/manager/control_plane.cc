@@ -11,12 +11,13 @@ void SyntheticHostNode::start_role(SimProcess& process, Network& network, Metada
   service = std::make_unique<SyntheticHost>(process, network, config, kServerCount);
 }
 
-ControlPlaneTest::ControlPlaneTest(uint64_t seed)
+ControlPlaneTest::ControlPlaneTest(uint64_t seed, PoolVersion pool_version)
     : cluster({.seed = seed,
                .server_count = kServerCount,
                .host_count = 0,
                .coordinator_count = 1,
-               .manager_count = 3}) {
+               .manager_count = 3,
+               .pool_version = pool_version}) {
   const Environment environment{cluster.get_simulation(), cluster.get_network(),
                                 cluster.get_metadata()};
   for (const std::string name : {"a", "b", "c"}) {

@@ -21,7 +21,7 @@ class SyntheticHostNode final : public RoleNode<SyntheticHost, std::vector<NodeA
 /// Three managers, four idle servers of 2,000 units/s, and the synthetic hosts "a", "b" and "c".
 class ControlPlaneTest : public testing::Test {
  protected:
-  explicit ControlPlaneTest(uint64_t seed = 1);
+  explicit ControlPlaneTest(uint64_t seed = 1, PoolVersion pool_version = kCurrentPoolVersion);
 
   /// These expect a success and return its body.
   Json send_request(const std::string& method, const std::string& target, const Json& body = {});

@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "manager/catalog/catalog_keys.h"
+#include "protocol/catalog.pb.h"
 #include "protocol/metadata_keys.h"
 
 namespace flowdisk::sim {
@@ -119,6 +121,17 @@ void SimCluster::create_nodes() {
   std::ranges::transform(hosts, std::back_inserter(config.host_names), &NodeAddress::name);
   std::ranges::transform(coordinators, std::back_inserter(config.coordinator_names),
                          &NodeAddress::name);
+  if (options_.pool_version != kCurrentPoolVersion) {
+    pb::ClusterMap map = create_cluster_map(1, config.layout, config.servers).value();
+    map.clear_pool_version();
+    raise_pool_version(map, options_.pool_version);
+    pb::LeaderRecord leader;
+    leader.set_format_version(kCatalogFormatVersion);
+    FLOWDISK_CHECK(metadata_.commit_now(
+        {.mutations = {{std::string(kMapKey), map.SerializeAsString()},
+                       {std::string(kSecretKey), config.initial_secret},
+                       {std::string(kLeaderKey), leader.SerializeAsString()}}}));
+  }
   for (const auto& [name, address] : managers) {
     config.name = name;
     config.listen_address = address;

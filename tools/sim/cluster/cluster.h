@@ -16,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "placement/pool_version.h"
 #include "sim/cluster/disk.h"
 #include "sim/cluster/durability_monitor.h"
 #include "sim/cluster/holder_monitor.h"
@@ -43,6 +44,8 @@ struct ClusterOptions {
   MetadataOptions metadata;
   /// Each node's clock gets a random offset, and a rate error of up to this much.
   double max_clock_drift = 0;
+  /// A lower one gives a pool whose upgrade is not finalized.
+  PoolVersion pool_version = kCurrentPoolVersion;
 };
 
 struct DiskOptions {

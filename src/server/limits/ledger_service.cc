@@ -1,0 +1,115 @@
+#include "server/limits/ledger_service.h"
+
+#include "placement/ledger_group.h"
+#include "protocol/client.pb.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kExpiryInterval = 100ms;
+constexpr size_t kMaxTokenBytes = 32;
+
+}  // namespace
+
+LedgerService::LedgerService(EventLoop& loop, const MapReplica& maps) : loop_(loop), maps_(maps) {
+  handle_map();
+}
+
+void LedgerService::handle_map() {
+  update_complete_epoch();
+  recent_maps_.emplace_back(loop_.now(), maps_.get_map().epoch());
+}
+
+void LedgerService::update_complete_epoch() {
+  const Time end_time = loop_.now() - kAccountLifetime - kLedgerWindow;
+  for (; !recent_maps_.empty() && recent_maps_.front().first <= end_time;
+       recent_maps_.pop_front()) {
+    complete_epoch_ = recent_maps_.front().second;
+  }
+}
+
+void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& connection,
+                                 const pb::LedgerMessage& message) {
+  update_complete_epoch();
+  const pb::ClusterMap& map = maps_.get_map();
+  pb::LedgerMessage answer;
+  for (const pb::LedgerDraw& draw : message.draws()) {
+    const GroupId group_id = select_ledger_group(map, draw.ledger_token());
+    const pb::Group& group = map.groups(static_cast<int>(group_id));
+    const pb::Member* own_member = maps_.find_own_member(group_id);
+    Policy* policy = own_member != nullptr && group.epoch() == draw.group_epoch()
+                         ? open_account(draw, connection->host_name)
+                         : nullptr;
+    if (policy == nullptr) {
+      continue;
+    }
+    policy->owners.at(draw.account()).connection = connection;
+    const bool is_primary = select_ledger_primary(group).server() == own_member->server();
+    const bool is_waiting = is_primary && get_process_join_epoch(*own_member) > complete_epoch_;
+    policy->ledger.apply_draw(draw, is_primary && !is_waiting, loop_.now());
+    grant_requests(*policy, draw.account());
+    // A receipt would extend the lease of tokens that a predecessor granted.
+    if (!is_waiting) {
+      *answer.add_receipts() = policy->ledger.make_receipt(draw.account());
+    }
+  }
+  send_receipts(*connection, std::move(answer));
+}
+
+LedgerService::Policy* LedgerService::open_account(const pb::LedgerDraw& draw,
+                                                   const std::string& host_name) {
+  const auto existing = policies_.find(draw.ledger_token());
+  if (existing != policies_.end() && existing->second.owners.contains(draw.account())) {
+    return &existing->second;
+  }
+  if (draw.ledger_token().size() > kMaxTokenBytes ||
+      account_counts_[host_name] == kMaxHostAccountCount) {
+    return nullptr;
+  }
+  ++account_counts_[host_name];
+  Policy& policy = policies_[draw.ledger_token()];
+  policy.owners[draw.account()].host_name = host_name;
+  if (!policy.grant_timer) {
+    policy.grant_timer.emplace(loop_, [this, &policy] { grant_requests(policy, std::nullopt); });
+  }
+  expiry_timer_.start_no_later_than(loop_.now() + kExpiryInterval);
+  return &policy;
+}
+
+void LedgerService::grant_requests(Policy& policy,
+                                   std::optional<LimitLedger::AccountId> answered_id) {
+  for (const LimitLedger::AccountId id : policy.ledger.grant_requests(loop_.now())) {
+    if (const auto connection = policy.owners.at(id).connection.lock();
+        connection && id != answered_id) {
+      pb::LedgerMessage message;
+      *message.add_receipts() = policy.ledger.make_receipt(id);
+      send_receipts(*connection, std::move(message));
+    }
+  }
+  if (const std::optional<Time> grant_time = policy.ledger.get_next_grant_time()) {
+    policy.grant_timer->start_no_later_than(*grant_time);
+  }
+}
+
+void LedgerService::send_receipts(InboundConnection& connection, pb::LedgerMessage receipts) const {
+  receipts.set_map_epoch(maps_.get_map().epoch());
+  pb::ClientMessage message;
+  *message.mutable_ledger() = std::move(receipts);
+  connection.send(MessageType::kClient, message);
+}
+
+void LedgerService::expire_accounts() {
+  for (auto& [token, policy] : policies_) {
+    for (const LimitLedger::AccountId id : policy.ledger.expire_accounts(loop_.now())) {
+      --account_counts_[policy.owners.extract(id).mapped().host_name];
+    }
+    grant_requests(policy, std::nullopt);
+  }
+  std::erase_if(account_counts_, [](const auto& entry) { return entry.second == 0; });
+  std::erase_if(policies_, [](const auto& entry) { return entry.second.ledger.is_empty(); });
+  if (!policies_.empty()) {
+    expiry_timer_.start_after(kExpiryInterval);
+  }
+}
+
+}  // namespace flowdisk

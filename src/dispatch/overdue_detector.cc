@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "qos/control_periods.h"
+#include "qos/device_scheduler.h"
 
 namespace flowdisk {
 namespace {
@@ -34,10 +35,18 @@ std::optional<Time> OverdueDetector::get_check_time() const {
   return requests_.empty() ? std::nullopt : std::optional(get_start_time(requests_.front()));
 }
 
-void OverdueDetector::update_requests(Time now) {
+void OverdueDetector::update_requests(Time now, Duration backlog) {
+  const Duration excess_wait =
+      std::max(0ns, from_seconds(to_seconds(backlog) / kCriticalFraction) - kMaxOverdueWait);
+  uint64_t watched_units = 0;
   for (SplitRequest& request : requests_) {
+    watched_units += count_units(request.get_length());
+    // Servers take overdue fragments in order, so more would delay other disks' oldest requests.
+    if (&request != &requests_.front() && watched_units > count_units(kMaxFragmentBytes)) {
+      return;
+    }
     const double progress =
-        to_seconds(now - get_start_time(request)) / to_seconds(kMaxWait - kTrendTime);
+        to_seconds(now + excess_wait - get_start_time(request)) / to_seconds(kMaxWait - kTrendTime);
     const auto length = static_cast<double>(request.get_length());
     const double bytes =
         progress >= 1 ? length

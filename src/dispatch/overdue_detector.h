@@ -7,8 +7,9 @@
 
 namespace flowdisk {
 
-/// Watches the disk's oldest request, or all its requests if they add up to at most 1 MiB. A
-/// watched request becomes overdue gradually, at the slowest pace that still completes it in time.
+/// Watches the disk's oldest request. If all its requests add up to at most 1 MiB, each one's wait
+/// counts from its arrival, and small ones are watched together. A watched request becomes overdue
+/// gradually, at the slowest pace that still completes it in time.
 class OverdueDetector {
  public:
   /// `random` spreads the disks that start together.
@@ -21,8 +22,9 @@ class OverdueDetector {
 
   /// Returns the time before which `update_requests` has no effect, or nothing without a request.
   std::optional<Time> get_check_time() const;
-  /// Raises `SplitRequest::overdue_bytes`.
-  void update_requests(Time now);
+  /// Raises `SplitRequest::overdue_bytes`. `backlog` is the longest `ServerLoad::urgent_backlog` among
+  /// the servers that have the disk's fragments.
+  void update_requests(Time now, Duration backlog);
 
  private:
   bool is_shallow() const;

@@ -156,6 +156,22 @@ TEST_P(SlowQosStall, MoreLargeWritersThanTheSurplusCanServe) {
   expect_unless_open_bug("QOS-20", result.missed_count, testing::Eq(0U));
 }
 
+/// The slow servers need 4 s for one request of each writer, and 16 s for all four.
+TEST_P(SlowQosStall, ManyWritersOnUnequalServers) {
+  QosPool pool({.manager_mode = GetParam(), .server_count = 9, .server_capacity = 1500});
+  for (int index = 0; index < 600; ++index) {
+    pool.add_greedy_disk({.queue_depth = 4,
+                          .write_share = 1,
+                          .sizes = {{64 * kKiB}},
+                          .range = {0, 512 * kKiB},
+                          .is_sequential = true});
+  }
+  for (size_t index = 0; index < 3; ++index) {
+    pool.get_server(index).get_role().set_model_speed(0.35);
+  }
+  expect_no_stall(pool, pool.run_storm(25s));
+}
+
 TEST_P(SlowQosStall, LargeWritersBesideADeviceAt40Percent) {
   QosPool pool({.manager_mode = GetParam(), .server_count = 8, .server_capacity = 1000});
   pool.add_reserved_disks({.load = 0.76,

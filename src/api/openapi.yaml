@@ -1030,7 +1030,7 @@ components:
     Flow:
       type: object
       nullable: true
-      description: Under an aggregated policy the three rates are the disk's current share. Null in the diagnosis of a detached disk.
+      description: Under an aggregated policy the reservation is the disk's even share, and the limits are shared. Null in the diagnosis of a detached disk.
       additionalProperties: false
       required: [disk, host, status, reason, cause_node, path, iops, device_iops, bytes_per_second, wait_seconds, failed_requests, latency, reservation, limit, bandwidth, weight, policy, policy_state]
       properties:

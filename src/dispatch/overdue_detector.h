@@ -22,8 +22,8 @@ class OverdueDetector {
 
   /// Returns the time before which `update_requests` has no effect, or nothing without a request.
   std::optional<Time> get_check_time() const;
-  /// Raises `SplitRequest::overdue_bytes`. `backlog` is the longest `ServerLoad::urgent_backlog` among
-  /// the servers that have the disk's fragments.
+  /// Raises `SplitRequest::overdue_bytes`. `backlog` is the longest `ServerLoad::urgent_backlog`
+  /// among the servers that have the disk's fragments.
   void update_requests(Time now, Duration backlog);
 
  private:

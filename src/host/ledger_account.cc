@@ -180,7 +180,7 @@ void LedgerAccount::send_draw() {
     link_.send_draw(server, draw);
     if (is_unconfirmed) {
       // Only a probe detects the silent failure of a route that has no request.
-      link_.get_pool().probe_server(server);
+      link_.get_pool().probe_server(server, kRenewalInterval);
     }
   }
   if (unread_cost.units > 0) {

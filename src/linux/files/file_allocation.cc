@@ -57,9 +57,10 @@ Result<> allocate_file(const std::string& path, std::optional<uint64_t> prefix_b
   if (!file.is_open() || fstat(file.get(), &status) != 0) {
     return make_system_error(errno, "cannot inspect", path);
   }
+  // A full file system allows a prefix of 0, which `fallocate` would call an invalid argument.
+  const uint64_t byte_count = std::max<uint64_t>(1, prefix_bytes.value_or(status.st_size));
   if (get_missing_bytes(status) > 0 &&
-      (fallocate(file.get(), 0, 0, prefix_bytes.value_or(status.st_size)) != 0 ||
-       fsync(file.get()) != 0)) {
+      (fallocate(file.get(), 0, 0, byte_count) != 0 || fsync(file.get()) != 0)) {
     return make_system_error(errno, "cannot allocate", path);
   }
   return {};

@@ -95,6 +95,7 @@ TEST_P(StorageTest, AFileThatExceedsTheFreeSpaceHasAWritablePrefix) {
   const uint64_t capacity_bytes = std::filesystem::space(path).capacity;
   std::filesystem::resize_file(path, capacity_bytes);
   EXPECT_LE(find_writable_prefix(path).value().value_or(capacity_bytes), 0.95 * capacity_bytes);
+  ASSERT_TRUE(allocate_file(path, 0));
   ASSERT_TRUE(allocate_file(path, kMiB));
   struct stat status{};
   ASSERT_EQ(stat(path.c_str(), &status), 0);

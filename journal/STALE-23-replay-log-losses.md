@@ -48,3 +48,11 @@ From reading. No CPU time was measured.
 
 With both this fix and [STALE-24](STALE-24-unnoticed-failure-of-an-earlier-write.md)'s, all 6,000 seeds passed: 4,000 from 45,000,000, and 1,000 each from 445,000,000 and 945,000,000.
 So did 800 from 45,010,000 in a build whose log held 8 writes; 51 of them ended with a rollback. The random runs still excuse every power loss of a host and every change of owner.
+
+## STALE-25: a killed agent that does not start again
+
+An independent test found that this fix had moved one case into the fault model: the agent and the servers are killed together, the host runs on without an agent, and then reboots. The log was in memory all that time.
+The socket holder now saves it in the state directory when its agent ends. An `ExecStopPost` would have covered only systemd.
+
+The first design had a race: a holder that saves after the next agent has loaded leaves a file that no process removes, and a start months later would import it. Both now lock the state directory.
+The state file's own lock would not do, because an agent that waits over 1 s for it does not start. A restart after a kill now waits for one durable write; that was not timed.

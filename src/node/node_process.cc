@@ -85,7 +85,9 @@ std::unique_ptr<SocketHolder> start_socket_holder(const NodeEntry& node) {
     return nullptr;
   }
   return get_or_throw(SocketHolder::start_process([&node](SocketInbox& inbox) {
-    serve_orphaned_guests(inbox, node.socket_directory.native());
+    serve_orphaned_guests(inbox, node.socket_directory.native(), [&node] {
+      ReplayLogStorage(node.state_directory, node.socket_directory).save_orphaned_records();
+    });
   }));
 }
 

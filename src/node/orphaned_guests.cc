@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <list>
+#include <thread>
 
 #include "host/export_list_server.h"
 #include "linux/network/descriptor_passing.h"
@@ -262,7 +263,9 @@ class OrphanedStreamList {
 
 }  // namespace
 
-void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory) {
+void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory,
+                           const std::function<void()>& on_agent_ended) {
+  std::jthread end_thread;
   std::list<OrphanedGuest> guests;
   OrphanedStreamList streams(get_export_list_path(socket_directory));
   const auto has_orphans = [&] { return !guests.empty() || !streams.is_empty(); };
@@ -278,6 +281,9 @@ void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory
       } else {
         guests.emplace_back(std::move(orphan));
       }
+    }
+    if (inbox.get_descriptor() < 0 && !end_thread.joinable()) {
+      end_thread = std::jthread(on_agent_ended);
     }
     streams.advance_transfers();
     const bool has_next_agent =

@@ -8,12 +8,15 @@
 // reconnection would lose those pages.
 #pragma once
 
+#include <functional>
+
 #include "linux/network/socket_holder.h"
 
 namespace flowdisk {
 
 /// The body of the `SocketHolder`'s process. Returns once the agent has ended and no connection is
-/// left.
-void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory);
+/// left. `on_agent_ended` runs on another thread.
+void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory,
+                           const std::function<void()>& on_agent_ended);
 
 }  // namespace flowdisk

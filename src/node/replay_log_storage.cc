@@ -1,12 +1,15 @@
 #include "node/replay_log_storage.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <future>
 #include <limits>
 #include <thread>
 
 #include "config/failure.h"
+#include "linux/files/file_operations.h"
 #include "node/persistent_memory.h"
 
 namespace flowdisk {
@@ -18,7 +21,10 @@ constexpr Duration kSaveTimeout = 1500ms;
 }  // namespace
 
 ReplayLogStorage::ReplayLogStorage(const Path& state_directory, const Path& socket_directory)
-    : final_path_(state_directory / "replay-log"), mapped_path_(socket_directory / ".replay-log") {
+    : directory_(open(state_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)),
+      is_locked_(lock_file(directory_, state_directory).has_value()),
+      final_path_(state_directory / "replay-log"),
+      mapped_path_(socket_directory / ".replay-log") {
   if (auto memory = SharedSegment::attach_segment(final_path_)) {
     shared_memory_ = std::move(*memory);
   } else {
@@ -62,6 +68,30 @@ void ReplayLogStorage::save_final_records(std::string records) const {
   }
   if (shared_memory_) {
     shared_memory_->remove_segment();
+  }
+}
+
+void ReplayLogStorage::save_orphaned_records() const {
+  if (!is_locked_) {
+    return;
+  }
+  const ReplayLogConfig config = load_config();
+  // After a stop, the segment is empty and the mapped file is not.
+  const std::span<const std::byte> memory = config.memories.back()(0);
+  std::vector<ReplayRecord> records =
+      decode_records({reinterpret_cast<const char*>(memory.data()), memory.size()});
+  if (records.empty()) {
+    return save_final_records("");
+  }
+  // The agent may have been killed before it had imported all of these.
+  std::ranges::copy(decode_records(config.final_records), std::back_inserter(records));
+  const auto get_bytes = [](const ReplayRecord& record) { return encode_records({&record, 1}); };
+  std::ranges::sort(records, {}, get_bytes);
+  records.erase(std::ranges::unique(records, {}, get_bytes).begin(), records.end());
+  try {
+    write_private_file(final_path_, encode_records(records));
+  } catch (const Failure& failure) {
+    spdlog::error("{}; a reboot loses the replay log", failure.what());
   }
 }
 

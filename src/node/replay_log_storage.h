@@ -4,13 +4,15 @@
 
 #include "config/files.h"
 #include "host/host_agent.h"
+#include "linux/file_descriptor.h"
 #include "node/shared_segment.h"
 
 namespace flowdisk {
 
 class ReplayLogStorage {
  public:
-  /// Requires the lock of the state file. Logs a failure, and continues without that copy.
+  /// Waits up to 1 s for another object of `state_directory` to end. Logs a failure, and continues
+  /// without that copy.
   ReplayLogStorage(const Path& state_directory, const Path& socket_directory);
 
   /// Call it once. The result does not refer to this object.
@@ -18,8 +20,13 @@ class ReplayLogStorage {
   /// Makes `records`, the whole log of an agent that has stopped, outlive a reboot. Gives up after
   /// 1.5 s, and then leaves the shared memory to the next process.
   void save_final_records(std::string records) const;
+  /// Makes the log in the memory of an agent that was killed outlive a reboot. Does nothing if
+  /// another agent has started, which continues that log.
+  void save_orphaned_records() const;
 
  private:
+  const FileDescriptor directory_;
+  const bool is_locked_;
   const Path final_path_;
   const Path mapped_path_;
   std::shared_ptr<SharedSegment> shared_memory_;

@@ -69,5 +69,19 @@ TEST_F(ReplayLogStorageTest, MovesRecordsFromSharedMemoryToAFileAtAStop) {
   EXPECT_EQ(count_writes(), 0);
 }
 
+TEST_F(ReplayLogStorageTest, SavesTheRecordsOfAKilledAgentOnce) {
+  ReplayLog(open_storage().load_config()).import_records(records);
+  open_storage().save_orphaned_records();
+  open_storage().save_orphaned_records();
+  EXPECT_EQ(open_storage().load_config().final_records, encode_records(records));
+}
+
+TEST_F(ReplayLogStorageTest, LeavesOrphanedRecordsToAnAgentThatHasStarted) {
+  const ReplayLogStorage agent_storage = open_storage();
+  ReplayLog(agent_storage.load_config()).import_records(records);
+  open_storage().save_orphaned_records();
+  EXPECT_EQ(agent_storage.load_config().final_records, "");
+}
+
 }  // namespace
 }  // namespace flowdisk

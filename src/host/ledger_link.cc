@@ -24,8 +24,8 @@ void LedgerLink::send_draw(ServerId server, const pb::LedgerDraw& draw) {
 }
 
 void LedgerLink::flush_draws() {
-  for (auto& [server, message] : std::exchange(unsent_messages_, {})) {
-    pool_.send_ledger_message(server, std::move(message));
+  for (const auto& [server, message] : std::exchange(unsent_messages_, {})) {
+    pool_.send_ledger_message(server, message);
   }
 }
 

@@ -1,4 +1,4 @@
-// The time scales that the parts of rate control share. docs/qos.md derives them.
+// The time scales that the parts of rate control share. See journal/rate-control-constants.md.
 #pragma once
 
 #include "base/types.h"

@@ -51,9 +51,9 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     on_receipts_ = std::move(on_receipts);
   }
 
-  void send_ledger_message(ServerId server, pb::LedgerMessage draws) override {
+  void send_ledger_message(ServerId server, const pb::LedgerMessage& draws) override {
     pb::ClientMessage message;
-    *message.mutable_ledger() = std::move(draws);
+    *message.mutable_ledger() = draws;
     pool_.links[server]->send_message(message);
   }
 

@@ -264,7 +264,7 @@ class PoolClient {
   /// Sets the receiver of the answers.
   virtual void set_demands_callback(Callback<void(const pb::PolicyDemands&)> on_demands) = 0;
   /// The same two for the limit ledger. The receiver also gets the answering server.
-  virtual void send_ledger_message(ServerId /*server*/, pb::LedgerMessage /*draws*/) {}
+  virtual void send_ledger_message(ServerId /*server*/, const pb::LedgerMessage& /*draws*/) {}
   virtual void set_ledger_callback(
       Callback<void(ServerId, const pb::LedgerMessage&)> /*on_receipts*/) {}
   /// Returns null if this client logs no writes.

@@ -131,6 +131,13 @@ PROFILES = {
         long_share=0.03,
     ),
     "upgrade": dict(faults="version,version,leave,kill", pause=3, long_share=0),
+    "power_upgrade": dict(
+        faults="version,version,version,device_failure",
+        pause=1,
+        long_share=0,
+        server_size="128M",
+        disks="hot,mixed,tiny,sparse,trimmer,cold",
+    ),
     "shared": dict(
         faults=",".join(HOST_FAULTS) + ",manager,managers,etcd,kill",
         pause=4,

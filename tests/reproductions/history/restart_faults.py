@@ -18,6 +18,8 @@ if TYPE_CHECKING:
 
 # An image of this age has a position that etcd proves to be outdated.
 OLD_IMAGE_SECONDS = 3
+STORE_FORMAT_OFFSET = 12
+MAX_CONVERSION_CRASH_COUNT = 30
 
 
 def copy_device(injector: "FaultInjector", server: str) -> str:
@@ -186,6 +188,25 @@ def inject_metadata_damage(
                 sectors[sector, rng.randrange(64)] ^= numpy.uint64(1)
 
 
+def read_store_format(injector: "FaultInjector", server: str) -> int:
+    with open(injector.pool.get_storage_path(server), "rb") as device:
+        return int.from_bytes(os.pread(device.fileno(), 4, STORE_FORMAT_OFFSET), "little")
+
+
+def interrupt_conversions(
+    injector: "FaultInjector", servers: list[str], rng: random.Random
+) -> None:
+    """Cuts the power of all servers while any store has format 1, after ever longer run times."""
+    for attempt in range(1, MAX_CONVERSION_CRASH_COUNT + 1):
+        if all(read_store_format(injector, server) == 2 for server in servers):
+            return
+        with injector.record_interval("crash", servers), injector.disable_nodes("kill", servers):
+            formats = [read_store_format(injector, server) for server in servers]
+            print(f"power loss {attempt} after the finalization: store formats {formats}")
+        time.sleep(rng.uniform(0, 0.3 * attempt))
+    raise RuntimeError(f"a store has format 1 after {MAX_CONVERSION_CRASH_COUNT} restarts")
+
+
 def inject_version_change(
     injector: "FaultInjector", servers: list[str], rng: random.Random
 ) -> None:
@@ -209,6 +230,8 @@ def inject_version_change(
             pool.run_command("wait", "--timeout", 80, check=True)
             with injector.record_interval("finalize", []):
                 pool.run_command("upgrade", "finalize", check=True)
+            if pool.devices:
+                interrupt_conversions(injector, servers, rng)
 
 
 RESTART_FAULTS: dict[str, Callable[["FaultInjector", list[str], random.Random], None]] = {

@@ -101,7 +101,9 @@ def main(is_control: bool) -> tuple[bool, str]:
             connect_nbd(pool.attach_disk("filler")).trim(4 * MIB, 0)
             time.sleep(3)
         with ThreadPoolExecutor() as executor:
-            upgrade = executor.submit(finalize_upgrade, pool, random.Random(rng.random()), is_control)
+            upgrade = executor.submit(
+                finalize_upgrade, pool, random.Random(rng.random()), is_control
+            )
             while not upgrade.done():
                 write_sectors(handle, contents, rng.sample(offsets, QUEUE_DEPTH), rng)
                 offset = offsets.pop()

@@ -150,3 +150,9 @@ Two settings were tried on a third of the servers each, in two further runs with
 
 Both of those runs broke P3 in the prefill, when 6,700 disks write at once: the longest stall was 20.6 s in the first. The second is no evidence, because a mistake in its preparation had left the servers' file systems nearly full.
 The servers said so at their start, and guests got `ENOSPC`.
+
+## The fourth question
+
+A slow server can now give up a part of its groups, a return copies only the fences that differ, and a small commit waits for one write. The quarter of the pool had too few servers to show what several leaves at once cost,
+and the main job's faults have never run together at full size. Two runs on 100 servers and 100 host machines answer that: one at the target's 1.2 million units/s, and one at 400,000,
+which is about what the slowest machines carry. Does every promise hold at the lower rate?

@@ -5,13 +5,24 @@ While etcd is down, a client writes one block. The agent and all servers are the
 and its socket holder keep running for 5 s, and then lose power. One server returns with an image
 from before the write, and its partner stays down.
 --control starts the agent again before those 5 s.
+--variant frozen suspends the agent instead of killing it (STALE-26).
 """
 
+import os
 import shutil
+import signal
 import time
 
 import psutil
-from local_pool import LocalPool, connect_nbd, create_block, read_label, reconnect_nbd, run_script
+from local_pool import (
+    LocalPool,
+    connect_nbd,
+    create_block,
+    get_option,
+    read_label,
+    reconnect_nbd,
+    run_script,
+)
 
 POWER_LOSS_DELAY_SECONDS = 5
 
@@ -30,11 +41,14 @@ def main(is_control: bool) -> tuple[bool, str]:
         shutil.copyfile(pool.get_device_path(restarted), image_path)
         pool.control("resume", restarted)
         handle.pwrite(create_block("new"), 0)
-        pool.crash_nodes({name: process_ids[name] for name in ("host-0", *pool.servers)})
+        is_frozen = get_option("--variant", "killed") == "frozen"
+        os.kill(process_ids["host-0"], signal.SIGSTOP)
+        victims = pool.servers if is_frozen else ["host-0", *pool.servers]
+        pool.crash_nodes({name: process_ids[name] for name in victims})
         if is_control:
-            pool.control("start", "host-0")
+            pool.control("resume" if is_frozen else "start", "host-0")
         time.sleep(POWER_LOSS_DELAY_SECONDS)
-        if is_control:
+        if is_control or is_frozen:
             pool.simulate_power_loss({"host-0": pool.get_process_ids()["host-0"]})
         else:
             for holder in holders:

@@ -24,7 +24,9 @@ Longest stall in seconds; simulator, one seed, 30 s. Each row adds to the first 
 | and overdue fragments take all of the surplus while they are critical | 10.5 | 9.9 | 9.0 | 12.3 |
 | **and the schedule advances by the servers' backlog** | 9.0 | 8.4 | 7.6 | 9.8 |
 
-The third row was dropped. It gains little, and starves every disk that is not yet overdue.
+The third row was dropped at first, because it gains little by itself and starves every disk that is not yet overdue. That was too early: with the store's second format, the test stalled for
+8.4 to 10.2 s in six runs. The oldest requests collect at whichever slow server is furthest behind, which then needs up to 9 s for them. Overdue fragments now take all of the surplus
+while they need over 3 s at the critical rate: 8.0 to 9.4 s in the same runs.
 
 The backlog was in every reply already, for read steering. It cannot feed back on itself: the schedule advances by the time that the queue then takes, so a disk still gets one overdue request in about 9 s.
 The field holds at most 2 s, which advances the schedule by 3 s.

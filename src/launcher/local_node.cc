@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -138,6 +139,12 @@ bool LocalNode::wait_for_state(ProcessState state, Duration timeout) const {
 }
 
 void LocalNode::erase_state() const {
+  // The socket holder of a killed agent saves the replay log there, under this lock.
+  const FileDescriptor directory(
+      open(config_.self.state_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (directory.is_open()) {
+    flock(directory.get(), LOCK_EX);
+  }
   std::filesystem::remove_all(config_.self.state_directory);
   if (config_.self.device_size) {
     std::filesystem::remove(config_.self.device);

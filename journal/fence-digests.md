@@ -23,6 +23,8 @@ A substitute pays the same for each of its sources, at every leave and failover:
 
 A disk with one session costs under 6 bytes instead of about 50 (`FenceTransfer.EqualFences*`). Each earlier session adds up to 14 (computed).
 
+In the same scenario, one run each with a load of over 100 on 32 cores, reserved disks stalled for 0.17 s instead of 1.97 s, and met 960 of 960 windows instead of 880. The return cost the server about 0.13 s of CPU time instead of 0.4 s, with its catch-up.
+
 ## Open
 
 A server with an empty store still gets all fences from each source.

@@ -96,6 +96,8 @@ The test covers only the early return, not its cost. A wrong guess was that a co
 
 ## Next steps, by expected gain
 
+[Fence digests](fence-digests.md) and [leaves by quarters](leaves-by-quarters.md) record what became of the first four.
+
 1. Keep the trial delay unless the device's capacity was degraded, and accept no single probe as a proof of recovery. With 32 s, all seven returns would have come later.
    It also keeps a recovered server out for longer, and holds the limit of a tenth, so it needs runs on many machines. It was therefore not changed.
 2. Profile a return with 12,000 disks, on processes. If it is the fences, copy them before the join, or only those that differ. This also shortens the stall after every restart.

@@ -57,6 +57,6 @@ On processes, two of eight devices of 1,500 units/s slowed down together. Twelve
 
 ## Open
 
-- [On many machines](leaves-at-full-size.md), slow servers returned too early (QOS-33).
+- [On many machines](leaves-at-full-size.md), slow servers returned too early (QOS-33). They now [return by quarters](leaves-by-quarters.md).
 - With 85% of all devices reserved and two of 20 out, the others are at 94%. A run of 100 s with pauses of up to 400 ms then met 65 to 71% of the windows. Servers do not know the reservations, and judge the capacity only by their peers' probes.
 - Of two slow servers, the second stays in their common groups, even if it is the slower one.

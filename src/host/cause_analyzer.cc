@@ -62,6 +62,7 @@ void CauseAnalyzer::sample_pool(Time now) {
     return;
   }
   totals_.resize(map->servers_size());
+  membership_.observe_map(*map, now);
   detect_congested_server(now);
   std::vector<DueTotals> period_totals(totals_.size());
   DueTotals sum;
@@ -253,6 +254,24 @@ Diagnosis CauseAnalyzer::diagnose_devices(const std::vector<DueTotals>& totals) 
   return {is_late ? pb::CAUSE_OVERCOMMITTED : pb::CAUSE_QUEUE_DEPTH};
 }
 
+Diagnosis CauseAnalyzer::diagnose_failover(Time now) const {
+  const auto is_recent = [now](Time time) { return time >= now - kIncidentDuration; };
+  const std::optional<ServerId> slow_server = membership_.get_slow_server();
+  if (slow_server && !is_recent(membership_.get_failure_time()) &&
+      last_unresponsive_time_ < sample_time_) {
+    // Another server may be the slowest by now.
+    if (Diagnosis diagnosis = periods_.empty() ? Diagnosis{} : diagnose_periods();
+        diagnosis.cause == pb::CAUSE_SLOW_SERVER || diagnosis.cause == pb::CAUSE_SERVER_CPU ||
+        diagnosis.cause == pb::CAUSE_SERVER_NETWORK) {
+      return diagnosis;
+    }
+    if (is_recent(membership_.get_leave_time())) {
+      return {pb::CAUSE_SLOW_SERVER, pool_.get_map()->servers(*slow_server).name()};
+    }
+  }
+  return {pb::CAUSE_FAILOVER, is_recent(last_unresponsive_time_) ? unresponsive_server_name_ : ""};
+}
+
 Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) const {
   const auto is_recent = [now](Time time) { return time >= now - kIncidentDuration; };
   if (sample.report.throttle() == pb::FlowReport::THROTTLE_POOL_FULL) {
@@ -268,11 +287,11 @@ Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) c
   if (is_recent(last_congestion_time_)) {
     return congestion_;
   }
-  if (is_recent(last_unresponsive_time_)) {
-    return {pb::CAUSE_FAILOVER, unresponsive_server_name_};
-  }
-  if (is_recent(sample.recovery_time) ||
+  if (is_recent(last_unresponsive_time_) ||
       is_recent(pool_.get_last_failover_time().value_or(Time::min()))) {
+    return diagnose_failover(now);
+  }
+  if (is_recent(sample.recovery_time)) {
     return {pb::CAUSE_FAILOVER};
   }
   if (sample.is_withheld || (sample.is_limit_bound && !is_recent(last_saturation_time_))) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "host/flow_meter.h"
+#include "host/membership_history.h"
 #include "replication/pool_client.h"
 
 namespace flowdisk::host {
@@ -51,6 +52,8 @@ class CauseAnalyzer {
   Duration attribute_paths(const std::vector<DueTotals>& totals, Period& period) const;
   void attribute_host(const DueTotals& sum, Duration host_delay, Period& period) const;
   Diagnosis diagnose_periods() const;
+  /// Slow servers change the map and miss pings too, without any failure.
+  Diagnosis diagnose_failover(Time now) const;
   Diagnosis diagnose_devices(const std::vector<DueTotals>& totals) const;
 
   const PoolClient& pool_;
@@ -67,6 +70,7 @@ class CauseAnalyzer {
   Time last_congestion_time_ = Time::min();
   Diagnosis congestion_;
 
+  MembershipHistory membership_;
   std::deque<Period> periods_;
   bool is_host_saturated_ = false;
   Time last_saturation_time_ = Time::min();

@@ -54,11 +54,6 @@ Overlap find_least_overlap(const pb::ClusterMap& map, const pb::Group& group, Se
   return overlap;
 }
 
-std::vector<ServerId> exclude_departing(const pb::ClusterMap& map, std::vector<ServerId> servers) {
-  std::erase_if(servers, [&](ServerId server) { return is_departing(map.servers(server)); });
-  return servers;
-}
-
 /// Returns true if a pair with `overlap` is on one machine, and the group's members are not.
 bool loses_machine(const pb::ClusterMap& map, const pb::Group& group, Overlap overlap) {
   return overlap >= Overlap::kMachine && !is_on_one_machine(map, group);
@@ -66,15 +61,16 @@ bool loses_machine(const pb::ClusterMap& map, const pb::Group& group, Overlap ov
 
 /// Removes the members that depart or are not home servers, and that two complete copies do not
 /// need. Requires that all members are up.
-void remove_surplus_members(const pb::ClusterMap& map, pb::Group& group) {
+void remove_surplus_members(const pb::ClusterMap& map, GroupId index, pb::Group& group) {
   const auto is_lasting_copy = [&](const pb::Member& member) {
-    return member.state() == pb::Member::COMPLETE && !is_departing(map.servers(member.server()));
+    return member.state() == pb::Member::COMPLETE &&
+           !is_departing_from(map, index, member.server());
   };
   if (std::ranges::count_if(group.members(), is_lasting_copy) < 2) {
     return;
   }
   for (const ServerId server : list_members(group)) {
-    if (is_departing(map.servers(server)) &&
+    if (is_departing_from(map, index, server) &&
         !loses_machine(map, group, find_least_overlap(map, group, server))) {
       remove_members(group, [&](const pb::Member& member) { return member.server() == server; });
     }
@@ -114,9 +110,10 @@ void remove_partitioned_partial_copies(const pb::ClusterMap& map, pb::Group& gro
   }
 }
 
-void add_home_servers(const pb::ClusterMap& map, pb::Group& group) {
+void add_home_servers(const pb::ClusterMap& map, GroupId index, pb::Group& group) {
   for (const ServerId server : group.home_servers()) {
-    const bool is_excluded = is_departing(map.servers(server)) && has_live_full_copy(map, group);
+    const bool is_excluded =
+        is_departing_from(map, index, server) && has_live_full_copy(map, group);
     if (!is_excluded && !is_partitioned_from_group(map, group, server)) {
       add_backfilling_members(map, group, {server});
     }
@@ -124,11 +121,11 @@ void add_home_servers(const pb::ClusterMap& map, pb::Group& group) {
 }
 
 /// The members of a group without live data stay, whether they are up or not.
-void update_members_without_full_copy(const pb::ClusterMap& map, pb::Group& group) {
+void update_members_without_full_copy(const pb::ClusterMap& map, GroupId index, pb::Group& group) {
   if (has_live_data(map, group)) {
     remove_down_members(map, group);
     add_backfilling_members(map, group, group.merge().arbiters());
-    add_home_servers(map, group);
+    add_home_servers(map, index, group);
   } else if (is_epoch_unused(group)) {
     // A new member ends the epoch, and so extends the holdings across it.
     for (const Holding& holding : list_holdings(group)) {
@@ -139,13 +136,13 @@ void update_members_without_full_copy(const pb::ClusterMap& map, pb::Group& grou
   }
 }
 
-void update_members(const pb::ClusterMap& map, pb::Group& group) {
+void update_members(const pb::ClusterMap& map, GroupId index, pb::Group& group) {
   if (find_merge(group) == nullptr) {
     group.clear_merge();
   }
   if (!has_live_full_copy(map, group)) {
     if (is_enforced(SafetyRule::kKeepLastCopy)) {
-      return update_members_without_full_copy(map, group);
+      return update_members_without_full_copy(map, index, group);
     }
     for (pb::Member& member : *group.mutable_members()) {
       member.set_state(pb::Member::COMPLETE);
@@ -154,7 +151,7 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
       return;
     }
   }
-  remove_members_on_leave(map, group);
+  remove_members_on_leave(map, index, group);
   remove_down_members(map, group);
   if (std::ranges::count_if(group.members(), is_full_copy) == 1) {
     // No other copy is left to verify against.
@@ -164,16 +161,18 @@ void update_members(const pb::ClusterMap& map, pb::Group& group) {
       group.set_needs_tombstones(true);
     }
   }
-  remove_surplus_members(map, group);
+  remove_surplus_members(map, index, group);
   remove_leaving_partial_copies(map, group);
   remove_partitioned_partial_copies(map, group);
-  add_home_servers(map, group);
+  add_home_servers(map, index, group);
   remove_relieved_substitutes(map, group);
 }
 
 /// Adds a member beside a departing one, once the group's only other member is complete.
-void add_replacement(const pb::ClusterMap& map, pb::Group& group, PlacementLoad& load) {
-  const std::vector<ServerId> others = exclude_departing(map, list_members(group));
+void add_replacement(const pb::ClusterMap& map, GroupId index, pb::Group& group,
+                     PlacementLoad& load) {
+  std::vector<ServerId> others = list_members(group);
+  std::erase_if(others, [&](ServerId server) { return is_departing_from(map, index, server); });
   if (others.size() != 1 || find_member(group, others[0])->state() != pb::Member::COMPLETE) {
     return;
   }
@@ -201,12 +200,13 @@ bool may_restore_writes(const pb::ClusterMap& map, const pb::Group& group) {
 
 void add_substitutes(pb::ClusterMap& map) {
   PlacementLoad load = count_members(map);
-  for (pb::Group& group : *map.mutable_groups()) {
+  for (int index = 0; index < map.groups_size(); ++index) {
+    pb::Group& group = *map.mutable_groups(index);
     if (!has_live_full_copy(map, group)) {
       continue;
     }
     if (group.members_size() > 1) {
-      add_replacement(map, group, load);
+      add_replacement(map, index, group, load);
       continue;
     }
     const ServerId survivor = group.members(0).server();
@@ -232,8 +232,8 @@ void add_substitutes(pb::ClusterMap& map) {
 }  // namespace
 
 void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
-  for (pb::Group& group : *next.mutable_groups()) {
-    update_members(next, group);
+  for (int index = 0; index < next.groups_size(); ++index) {
+    update_members(next, index, *next.mutable_groups(index));
   }
   add_substitutes(next);
   for (int index = 0; index < next.groups_size(); ++index) {

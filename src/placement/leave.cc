@@ -1,6 +1,7 @@
 #include "placement/leave.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 #include "placement/machines.h"
@@ -12,8 +13,11 @@
 namespace flowdisk {
 namespace {
 
-constexpr size_t kMinAbsentMachineLimit = 2;
-constexpr size_t kMachinesPerAbsentMachine = 10;
+constexpr double kMinAbsentMachineLimit = 2;
+constexpr double kMachinesPerAbsentMachine = 10;
+/// A server on trial is still busy with the groups that it keeps, so the pool loses little
+/// capacity.
+constexpr double kMachinesPerAbsentShare = 5;
 
 /// Returns true if servers other than `copy`, each up or on leave, hold every write of `group`.
 bool has_second_copy(const pb::ClusterMap& map, const pb::Group& group, ServerId copy) {
@@ -44,29 +48,55 @@ bool has_second_server(const pb::ClusterMap& map, const pb::Group& group, Server
       });
 }
 
+bool has_absent_server_returned(const pb::Group& group) {
+  const pb::Member* member = find_member(group, group.absent_server());
+  return member != nullptr && is_full_copy(*member);
+}
+
 }  // namespace
 
-Result<> check_absent_machines(const pb::ClusterMap& map,
-                               absl::FunctionRef<bool(ServerId)> is_leaving) {
-  const auto is_absent = [&](ServerId server) {
-    const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
-    return is_leaving(server) || is_on_leave(entry) || is_out_voluntarily(entry) ||
-           is_departing(entry);
-  };
-  const auto has_absent_server = [&](const std::vector<ServerId>& machine) {
-    return std::ranges::any_of(machine, is_absent);
-  };
-  const std::vector<std::vector<ServerId>> machines = list_machines(map);
-  const size_t absent_count = machines.size() == 1
-                                  ? std::ranges::count_if(machines.front(), is_absent)
-                                  : std::ranges::count_if(machines, has_absent_server);
-  const size_t machine_count = machines.size() == 1 ? machines.front().size() : machines.size();
-  const size_t limit = std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentMachine);
-  if (absent_count > limit) {
-    return make_error(ErrorCode::kConflict, "{} machines would be out by choice; the limit is {}",
-                      absent_count, limit);
+uint32_t count_served_quarters(const pb::ServerEntry& entry) {
+  if (!is_departing(entry)) {
+    return entry.is_up() ? kAllQuarters : 0;
   }
-  return {};
+  return is_on_leave(entry) ? std::min(entry.served_quarters(), kAllQuarters) : 0;
+}
+
+// Each cycle of consecutive groups has every server twice. The served cycles alternate, so that a
+// disk's hot range gains too, and differ between servers, so that partners seldom leave the same.
+bool is_departing_from(const pb::ClusterMap& map, GroupId index, ServerId server) {
+  const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+  const uint32_t cycle = index / map.servers_size();
+  return is_departing(entry) && ((cycle + server) % kAllQuarters >= count_served_quarters(entry) ||
+                                 !is_home_server(map.groups(static_cast<int>(index)), server));
+}
+
+bool is_within_leave_limit(const pb::ClusterMap& map, absl::FunctionRef<bool(ServerId)> is_leaving,
+                           uint32_t served_quarters) {
+  const auto get_quarters = [&](ServerId server) {
+    const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+    const bool is_absent = is_on_leave(entry) || is_out_voluntarily(entry) || is_departing(entry);
+    return is_leaving(server) ? served_quarters
+           : is_absent        ? count_served_quarters(entry)
+                              : kAllQuarters;
+  };
+  std::vector<uint32_t> machine_quarters;
+  const std::vector<std::vector<ServerId>> machines = list_machines(map);
+  for (const std::vector<ServerId>& machine : machines) {
+    const auto quarters = machine | std::views::transform(get_quarters);
+    if (machines.size() == 1) {
+      std::ranges::copy(quarters, std::back_inserter(machine_quarters));
+    } else {
+      machine_quarters.push_back(std::ranges::min(quarters));
+    }
+  }
+  const double machine_count = machine_quarters.size();
+  const double absent_share =
+      machine_count -
+      std::accumulate(machine_quarters.begin(), machine_quarters.end(), 0.0) / kAllQuarters;
+  return std::ranges::count(machine_quarters, 0) <=
+             std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentMachine) &&
+         absent_share <= std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentShare);
 }
 
 Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
@@ -99,7 +129,12 @@ Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
                         "without server '{}', group {} would have no complete copy", name, index);
     }
   }
-  return check_absent_machines(map, is_leaving);
+  if (!is_within_leave_limit(map, is_leaving)) {
+    return make_error(ErrorCode::kConflict,
+                      "with server '{}', over two machines and over a tenth would be out by choice",
+                      name);
+  }
+  return {};
 }
 
 bool can_leave_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
@@ -142,13 +177,15 @@ void end_expired_leaves(pb::ClusterMap& next) {
   }
 }
 
-void remove_members_on_leave(const pb::ClusterMap& map, pb::Group& group) {
-  for (int index = group.members_size() - 1; index >= 0; --index) {
-    const ServerId server = group.members(index).server();
+void remove_members_on_leave(const pb::ClusterMap& map, GroupId index, pb::Group& group) {
+  for (int member_index = group.members_size() - 1; member_index >= 0; --member_index) {
+    const ServerId server = group.members(member_index).server();
     const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
-    if (is_on_leave(entry) && (!entry.is_up() || can_leave_group(map, group, server))) {
+    if (is_on_leave(entry) && (!entry.is_up() || (is_departing_from(map, index, server) &&
+                                                  can_leave_group(map, group, server)))) {
       remove_member(map, group, server);
-      if (is_home_server(group, server) && !group.has_absent_server()) {
+      if (is_home_server(group, server) &&
+          (!group.has_absent_server() || has_absent_server_returned(group))) {
         group.set_absent_server(server);
       }
     }
@@ -172,7 +209,7 @@ bool can_continue_leave(const pb::ClusterMap& map, const pb::Group& group) {
   });
   return copy != group.members().end() && is_home_server(group, group.absent_server()) &&
          is_on_leave(map.servers(static_cast<int>(group.absent_server()))) &&
-         has_second_copy(map, group, copy->server());
+         !has_absent_server_returned(group) && has_second_copy(map, group, copy->server());
 }
 
 }  // namespace flowdisk

@@ -1,8 +1,8 @@
 // A server on *leave* is out of its groups as in a failover, so every new write gets two copies.
 // But it keeps its data, and its substitutes copy no older data. The leave of each group ends by
 // itself when another failure reduces its redundancy. A slow server that some group cannot spare
-// stays up, and leaves the others. See journal/planned-restarts.md and
-// journal/slow-server-leaves.md.
+// stays up, and leaves the others. It may also keep some quarters of its groups by choice. See
+// journal/planned-restarts.md and journal/slow-server-leaves.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -14,6 +14,7 @@
 namespace flowdisk {
 
 inline constexpr Duration kMaxLeaveTimeout = 7 * 24h;
+inline constexpr uint32_t kAllQuarters = 4;
 
 /// The leave of a server that is about to stop.
 struct PlannedRestart {
@@ -34,18 +35,30 @@ inline bool is_restarting(const pb::ServerEntry& entry) {
   return is_on_leave(entry) && !entry.is_up() && !entry.is_evicted_voluntarily();
 }
 
+/// Returns how many quarters of its groups a server serves by choice: all of them, unless it is
+/// down or departs.
+uint32_t count_served_quarters(const pb::ServerEntry& entry);
+/// Returns true if a slow server serves a part of its groups by choice, as a test under load.
+inline bool is_on_trial(const pb::ServerEntry& entry) {
+  return count_served_quarters(entry) % kAllQuarters != 0;
+}
+/// Returns true if `server` departs, and group `index` is not among those that it serves by choice.
+bool is_departing_from(const pb::ClusterMap& map, GroupId index, ServerId server);
+
 /// Returns true if `member` takes only the new writes of a home server that is on leave.
 inline bool is_copy_deferred(const pb::Group& group, const pb::Member& member) {
   return group.has_absent_server() && !is_full_copy(member) &&
          !is_home_server(group, member.server());
 }
 
-/// Fails if over two machines, and over a tenth, are out by choice with the servers for which
-/// `is_leaving` holds. In a pool on one machine, each server counts as a machine.
-Result<> check_absent_machines(const pb::ClusterMap& map,
-                               absl::FunctionRef<bool(ServerId)> is_leaving);
+/// Returns true if the pool can afford that the servers for which `is_leaving` holds serve
+/// `served_quarters` of their groups. At most a tenth of the machines may then be out by choice,
+/// and a fifth with the shares that servers on trial have left. Two machines always may. In a pool
+/// on one machine, each server counts as a machine.
+bool is_within_leave_limit(const pb::ClusterMap& map, absl::FunctionRef<bool(ServerId)> is_leaving,
+                           uint32_t served_quarters = 0);
 /// Fails unless the pool can spare `server`, which is up, beside `unavailable_servers`: each of its
-/// groups keeps a complete copy and a second server, and `check_absent_machines` passes. Also fails
+/// groups keeps a complete copy and a second server, and `is_within_leave_limit` holds. Also fails
 /// until the upgrade is finalized.
 Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
                                std::span<const ServerId> unavailable_servers);
@@ -59,13 +72,14 @@ void start_planned_restart(pb::ClusterMap& next, const PlannedRestart& restart);
 /// Ends each leave that has reached its timeout, so that the rebuild starts.
 void end_expired_leaves(pb::ClusterMap& next);
 
-/// For a group with a live full copy. Removes the members on leave that are down or can leave it.
-void remove_members_on_leave(const pb::ClusterMap& map, pb::Group& group);
+/// For a group with a live full copy. Removes the members on leave that are down, or depart from it
+/// and can leave it.
+void remove_members_on_leave(const pb::ClusterMap& map, GroupId index, pb::Group& group);
 /// For the same groups. Once `absent_server` is a member again, its substitutes keep what they have
 /// and take no more writes, so that the catch-up adds no third copy to the pool's load.
 void remove_relieved_substitutes(const pb::ClusterMap& map, pb::Group& group);
 /// Returns true if each write of `group` is on a live full copy, and on another server that is up
-/// or on leave, and `absent_server` is still a home server on leave.
+/// or on leave, and `absent_server` is still a home server on leave without a full copy.
 bool can_continue_leave(const pb::ClusterMap& map, const pb::Group& group);
 
 }  // namespace flowdisk

@@ -8,6 +8,7 @@
 #include "placement/merge.h"
 #include "placement/pool_version.h"
 #include "placement/unused_epoch.h"
+#include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
 namespace {
@@ -90,9 +91,13 @@ void apply_join(pb::ClusterMap& next, const JoinRequest& request) {
                                                 request.unreachable_servers.end());
   }
   entry.set_capacity_bytes(request.capacity_bytes);
+  if (is_out_on_leave(entry) && request.served_quarters < kAllQuarters) {
+    entry.set_served_quarters(request.served_quarters);
+  } else {
+    entry.clear_down_reason();
+    entry.clear_leave_timeout_ms();
+  }
   entry.set_is_up(true);
-  entry.clear_down_reason();
-  entry.clear_leave_timeout_ms();
 }
 
 void apply_eviction(pb::ServerEntry& entry, const Eviction& eviction) {
@@ -111,6 +116,7 @@ void apply_departure(pb::ServerEntry& entry, const Departure& departure) {
   }
   entry.set_down_reason(departure.reason);
   entry.set_leave_timeout_ms(departure.leave_timeout_ms);
+  entry.set_served_quarters(departure.served_quarters);
 }
 
 }  // namespace

@@ -24,6 +24,8 @@ struct JoinRequest {
   uint64_t capacity_bytes = 0;
   /// See `pb::ServerEntry`. A server that is still up in the map keeps its list.
   std::vector<ServerId> unreachable_servers;
+  /// With fewer than all, a server that is out on leave joins as a departing one.
+  uint32_t served_quarters = kAllQuarters;
 };
 
 struct Eviction {
@@ -50,6 +52,8 @@ struct Departure {
   std::string reason;
   /// If positive, the server is on leave from each group that can spare it.
   uint32_t leave_timeout_ms = 0;
+  /// Below `kAllQuarters`. The server stays in that part of its groups.
+  uint32_t served_quarters = 0;
 };
 
 struct MembershipChange {

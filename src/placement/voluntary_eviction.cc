@@ -106,11 +106,18 @@ bool can_depart(const pb::ClusterMap& map, ServerId server, std::span<const Serv
   return can_replace(map, server, spaces) && has_two_other_machines(map, server);
 }
 
-bool can_take_leave(const pb::ClusterMap& map, ServerId server,
-                    std::span<const ServerSpace> spaces) {
-  return is_upgrade_finalized(map) &&
-         check_absent_machines(map, [server](ServerId other) { return other == server; }) &&
-         has_room(map, server, spaces) && has_two_other_machines(map, server);
+uint32_t count_required_quarters(const pb::ClusterMap& map, ServerId server,
+                                 std::span<const ServerSpace> spaces) {
+  if (!is_upgrade_finalized(map) || !has_room(map, server, spaces) ||
+      !has_two_other_machines(map, server)) {
+    return kAllQuarters;
+  }
+  const auto is_leaving = [server](ServerId other) { return other == server; };
+  uint32_t quarters = 0;
+  while (quarters < kAllQuarters && !is_within_leave_limit(map, is_leaving, quarters)) {
+    ++quarters;
+  }
+  return quarters;
 }
 
 }  // namespace flowdisk

@@ -33,8 +33,9 @@ bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
 
 /// Returns true if the pool can afford that `server` starts or continues its departure.
 bool can_depart(const pb::ClusterMap& map, ServerId server, std::span<const ServerSpace> spaces);
-/// The same for a leave, which other machines may be on too.
-bool can_take_leave(const pb::ClusterMap& map, ServerId server,
-                    std::span<const ServerSpace> spaces);
+/// Returns the fewest quarters of its groups that `server` must serve during a leave, which other
+/// machines may be on too. `kAllQuarters` means that the pool cannot afford one.
+uint32_t count_required_quarters(const pb::ClusterMap& map, ServerId server,
+                                 std::span<const ServerSpace> spaces);
 
 }  // namespace flowdisk

@@ -123,12 +123,22 @@ TEST_F(UnmetReport, SlowServer) {
   start_flow(3000, 2500);
   cluster.run_for(8s);
   cluster.get_server(1).get_role().set_model_speed(0.15);
-  // A longer slowdown would end in an eviction, whose cause is "failover".
   cluster.run_for(2500ms);
   cluster.get_server(1).get_role().set_model_speed(1);
   expect_cause("slow_server", 4s);
   const auto events = call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet");
   EXPECT_EQ(events.at("items").at(0).at("cause_node"), "server-1");
+}
+
+TEST_F(UnmetReport, TheLeaveOfASlowServerIsNoFailover) {
+  start_flow(3000, 2500);
+  cluster.run_for(8s);
+  cluster.get_server(1).get_role().set_model_speed(0.15);
+  ASSERT_TRUE(cluster.wait_until([&] { return !cluster.get_map().servers(1).is_up(); }, 5s));
+  cluster.run_for(1s);
+  EXPECT_THAT(get_flow_state(), testing::HasSubstr("slow_server"));
+  cluster.run_for(8s);
+  EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Not(testing::Contains("failover"))));
 }
 
 TEST_F(UnmetReport, ServerFailover) {

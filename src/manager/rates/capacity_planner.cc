@@ -103,8 +103,10 @@ std::vector<ServerCapacity> CapacityPlanner::list_capacities() const {
 
   std::vector<ServerCapacity> capacities(server_count);
   for (ServerId id = 0; id < server_count; ++id) {
-    // A slow server on leave keeps only the few groups that cannot spare it.
-    if (pool_.get_capacity(id) == 0 || is_on_leave(pool_.get_map().servers(static_cast<int>(id)))) {
+    // A slow server on leave keeps only a part of its groups, and the few that cannot spare it.
+    const pb::ServerEntry& entry = pool_.get_map().servers(static_cast<int>(id));
+    const double share = is_on_leave(entry) ? 1.0 * count_served_quarters(entry) / kAllQuarters : 1;
+    if (pool_.get_capacity(id) == 0 || share == 0) {
       continue;
     }
     const Server& server = get_server(id);
@@ -117,8 +119,10 @@ std::vector<ServerCapacity> CapacityPlanner::list_capacities() const {
     const double planned_limit = std::min(planned_limits[id], default_planned_limit);
     const double current_limit = std::max(std::min(current_limits[id], default_current_limit),
                                           activity.client_rate.get_rate());
-    capacities[id] = {.current = std::min(activity.report->device_capacity_units(), current_limit),
-                      .planned = std::min(device_capacity, planned_limit)};
+    const double planned = share * std::min(device_capacity, planned_limit);
+    const double current = std::min(activity.report->device_capacity_units(), current_limit);
+    capacities[id] = {.current = share < 1 ? std::min(current, planned) : current,
+                      .planned = planned};
     if (planned_limit < device_capacity) {
       const auto source = std::ranges::find(planned_limits, planned_limit) - planned_limits.begin();
       capacities[id].bottleneck = get_server(source).limiting_resource;

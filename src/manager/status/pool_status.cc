@@ -205,7 +205,10 @@ std::string find_server_problem(const LeaderState& state, ServerId server) {
     return fmt::format("is down ({})", entry.down_reason());
   }
   if (is_departing(entry)) {
-    return fmt::format("is leaving its groups ({})", entry.down_reason());
+    const uint32_t percentage = 100 * count_served_quarters(entry) / kAllQuarters;
+    return !is_on_trial(entry)
+               ? fmt::format("is leaving its groups ({})", entry.down_reason())
+               : fmt::format("serves only {}% of its groups ({})", percentage, entry.down_reason());
   }
   if (entry.store_id() == 0) {
     return "has not joined yet";

@@ -24,6 +24,9 @@ constexpr double kSaturatedCpuShare = 0.6;
 constexpr double kStarvedCpuShare = 0.25;
 /// A late server's probes take this many times as long as its peers'.
 constexpr double kLatencyFactor = 4;
+/// The same for a congested one, beyond `kProbeJitter`.
+constexpr double kCongestedLatencyFactor = 1.5;
+constexpr Duration kProbeJitter = 5ms;
 /// A server with this many times its peers' load may be late because of that load.
 constexpr double kHotLoadFactor = 2;
 /// A late server has failed if its peers have proved this many times its units.
@@ -44,6 +47,7 @@ constexpr double kMinPeakFraction = 0.85;
 constexpr double kMinPeerFraction = 0.1;
 
 constexpr std::string_view kCpuResource = "CPU";
+constexpr std::string_view kNetworkResource = "network";
 constexpr std::string_view kDeviceResource = "device";
 
 bool is_late(double own_seconds, const pb::SpeedReport& peers) {
@@ -67,28 +71,14 @@ double compute_expected_capacity(const pb::SpeedReport& peers, double peak_capac
                     peers.device_capacity());
 }
 
-bool has_degraded_device(const pb::SpeedReport& own, const pb::SpeedReport& peers,
-                         double peak_capacity) {
-  return own.device_capacity() <
-         std::max(kMinPeakFraction * std::min(peak_capacity, peers.device_capacity()),
-                  kMinPeerFraction * peers.device_capacity());
-}
-
-/// Allows for the few requests of an idle pool, which the probes' share of `proved` exceeds.
-bool is_hot(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
-  constexpr double kNegligibleShare = 0.01;
-  return std::ranges::any_of(
-      std::array{&pb::Throughput::units, &pb::Throughput::requests, &pb::Throughput::written_units,
-                 &pb::Throughput::transferred_units},
-      [&](auto get_rate) {
-        return (own.current().*get_rate)() > kHotLoadFactor * (peers.current().*get_rate)() +
-                                                 kNegligibleShare * (peers.proved().*get_rate)();
-      });
-}
-
 /// What the peers have proved no longer holds if their devices have slowed down since.
 double compute_expected_units(const pb::SpeedReport& peers) {
   return std::min(peers.proved().units(), peers.device_capacity());
+}
+
+/// A late server is saturated, so its throughput is its capacity.
+double compute_relative_speed(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return own.current().units() / std::max(1.0, compute_expected_units(peers));
 }
 
 bool has_low_throughput(const pb::Throughput& current, const pb::SpeedReport& peers) {
@@ -131,11 +121,12 @@ std::string describe_slowness(std::string_view resource, double rate, double exp
                      expected_rate);
 }
 
-std::string_view name_slow_resource(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
-  if (is_starved(own, peers)) {
+std::string_view name_slow_resource(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                                    bool is_network_late) {
+  if (has_frequent_pauses(own, peers)) {
     return kCpuResource;
   }
-  return own.network_seconds() > get_latency(own) / 2 ? "network" : kDeviceResource;
+  return is_network_late ? kNetworkResource : kDeviceResource;
 }
 
 template <typename Getter>
@@ -212,20 +203,28 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
        has_slow_device_probes(own, peers)) ||
       (has_degraded_device(own, peers, peak_capacity) && is_device_bottleneck(own, peers))) {
     // A probe write takes several iterations of a saturated event loop.
-    const std::string_view resource = is_starved(own, peers) ? kCpuResource : kDeviceResource;
+    const std::string_view resource =
+        has_frequent_pauses(own, peers) ? kCpuResource : kDeviceResource;
     const bool has_collapsed = kCollapsedDeviceFactor * own.device_capacity() < expected_capacity;
-    return Slowness{describe_slowness(resource, own.device_capacity(), expected_capacity),
-                    has_collapsed ? kCollapseConfirmationTime : kConfirmationTime,
-                    resource == kDeviceResource, has_collapsed && resource == kDeviceResource};
+    return Slowness{
+        .reason = describe_slowness(resource, own.device_capacity(), expected_capacity),
+        .confirmation_time = has_collapsed ? kCollapseConfirmationTime : kConfirmationTime,
+        .is_device = resource == kDeviceResource,
+        .is_collapse = has_collapsed && !is_starved(own, peers),
+        .relative_speed = own.device_capacity() / peers.device_capacity()};
   }
   // Without requests, a late server's throughput is that of its probes, and says nothing.
   const bool delays_requests = is_late(own, peers) && own.current().requests() > 0;
   if ((delays_requests || is_starved(own, peers)) &&
       (has_low_throughput(own.current(), peers) || has_under_half_the_throughput(own, peers))) {
-    const std::string_view resource = name_slow_resource(own, peers);
+    const std::string_view resource =
+        name_slow_resource(own, peers, own.network_seconds() > get_latency(own) / 2);
     return Slowness{
-        describe_slowness(resource, own.current().units(), compute_expected_units(peers)),
-        kConfirmationTime, resource == kDeviceResource};
+        .reason = describe_slowness(resource, own.current().units(), compute_expected_units(peers)),
+        .confirmation_time = kConfirmationTime,
+        .is_device = resource == kDeviceResource,
+        .is_network = resource == kNetworkResource,
+        .relative_speed = compute_relative_speed(own, peers)};
   }
   return std::nullopt;
 }
@@ -244,19 +243,51 @@ std::optional<Slowness> diagnose_lateness(const pb::SpeedReport& own, const pb::
   }
   if (delays.pause_wait_seconds > to_seconds(kMaxPauseWait) && has_frequent_pauses(own, peers) &&
       get_latency(peers) < to_seconds(kLateProbeLatency) && has_work_below(kEqualWriteFactor)) {
+    // The long iterations of a busy loop look like pauses, but shrink with the load.
     return Slowness{
-        fmt::format("its CPU is too slow: the process is paused for {:.0f}% of the time",
-                    100 * std::min(1.0, own.late_time_share())),
-        kConfirmationTime};
+        .reason = fmt::format("its CPU is too slow: the process is paused for {:.0f}% of the time",
+                              100 * std::min(1.0, own.late_time_share())),
+        .confirmation_time = kConfirmationTime,
+        .relative_speed =
+            delays.cpu_share >= kStarvedCpuShare ? compute_relative_speed(own, peers) : 0};
   }
-  if (is_late(delays.probe_seconds, peers) && has_work_below(1 / kEqualWriteFactor)) {
-    const std::string_view resource =
-        has_frequent_pauses(own, peers) ? kCpuResource : name_slow_resource(own, peers);
-    return Slowness{fmt::format("its {} is too slow: a probe takes {:.0f} ms, expected {:.0f}",
-                                resource, 1000 * delays.probe_seconds, 1000 * get_latency(peers)),
-                    kConfirmationTime, resource == kDeviceResource};
+  // A closed loop queues at the slowest server, however small its deficit. Late timers show that
+  // the deficit is real.
+  if (is_late(delays.probe_seconds, peers) &&
+      has_work_below(has_frequent_pauses(own, peers) ? kEqualWriteFactor : 1 / kEqualWriteFactor)) {
+    const std::string_view resource = name_slow_resource(own, peers, delays.network_share > 0.5);
+    return Slowness{
+        .reason = fmt::format("its {} is too slow: a probe takes {:.0f} ms, expected {:.0f}",
+                              resource, 1000 * delays.probe_seconds, 1000 * get_latency(peers)),
+        .confirmation_time = kConfirmationTime,
+        .is_device = resource == kDeviceResource,
+        .is_network = resource == kNetworkResource,
+        .relative_speed = compute_relative_speed(own, peers)};
   }
   return std::nullopt;
+}
+
+bool is_congested(double probe_seconds, const pb::SpeedReport& peers) {
+  return probe_seconds > kCongestedLatencyFactor * get_latency(peers) + to_seconds(kProbeJitter);
+}
+
+// Allows for the few requests of an idle pool, which the probes' share of `proved` exceeds.
+bool is_hot(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  constexpr double kNegligibleShare = 0.01;
+  return std::ranges::any_of(
+      std::array{&pb::Throughput::units, &pb::Throughput::requests, &pb::Throughput::written_units,
+                 &pb::Throughput::transferred_units},
+      [&](auto get_rate) {
+        return (own.current().*get_rate)() > kHotLoadFactor * (peers.current().*get_rate)() +
+                                                 kNegligibleShare * (peers.proved().*get_rate)();
+      });
+}
+
+bool has_degraded_device(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                         double peak_capacity) {
+  return own.device_capacity() <
+         std::max(kMinPeakFraction * std::min(peak_capacity, peers.device_capacity()),
+                  kMinPeerFraction * peers.device_capacity());
 }
 
 bool has_frequent_pauses(const pb::SpeedReport& own, const pb::SpeedReport& peers) {

@@ -26,6 +26,9 @@ struct Slowness {
   bool is_device = false;
   /// The device has lost nearly all of its speed, so it is probably failing.
   bool is_collapse = false;
+  bool is_network = false;
+  /// The server's units per second over its peers'. 0 if it is late with any load.
+  double relative_speed = 0;
 };
 
 /// Returns the seconds that the probes of a reserved write have taken.
@@ -47,14 +50,26 @@ struct RecentDelays {
   double probe_seconds = 0;
   /// See `SpeedMeter::get_pause_wait_seconds`.
   double pause_wait_seconds = 0;
+  /// As in `diagnose_starvation`.
+  double cpu_share = 0;
+  /// The part of `probe_seconds` that the network probes took.
+  double network_share = 0;
 };
 
 /// For a pool of many machines, which loses less by a leave than by the wait for a late server.
-/// Finds one that is late with less work than its peers, or has long pauses with no more work.
+/// Finds one that is late with less work than its peers, or with pauses and no more work.
 std::optional<Slowness> diagnose_lateness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
                                           RecentDelays delays);
 /// For the same pools. Returns true if a server without load would be late again with it.
 bool has_frequent_pauses(const pb::SpeedReport& own, const pb::SpeedReport& peers);
+/// Returns true if `probe_seconds` is well above the peers' latency. A server with only a part of
+/// its groups then has no room for more.
+bool is_congested(double probe_seconds, const pb::SpeedReport& peers);
+/// Returns true if the server has over twice its peers' load, which may be why it is late.
+bool is_hot(const pb::SpeedReport& own, const pb::SpeedReport& peers);
+/// Returns true if the device has lost a part of its capacity.
+bool has_degraded_device(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                         double peak_capacity);
 /// Returns true if a server without load is still late, or has a degraded device.
 bool is_still_slow(const pb::SpeedReport& own, const pb::SpeedReport& peers, double peak_capacity);
 /// Returns true if the server's timers are overdue for most of the time, unlike its peers'.

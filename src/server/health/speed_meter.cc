@@ -64,7 +64,8 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay, bool tracks_paus
                                 (totals_.sent_bytes - start.sent_bytes) / seconds / kUnitBytes);
   *report.mutable_proved() = record_proved_throughput(current);
 
-  const bool expects_pause = tracks_pauses && pause_time_ > totals_.time - kPauseTrackingTime;
+  const bool expects_pause = tracks_pauses && (pause_time_ > totals_.time - kPauseTrackingTime ||
+                                               get_probe_latency() > kLateProbeLatency);
   if (timer_delay <= kDelayTimerInterval && report.late_time_share() < kMinSampledTimeShare &&
       !expects_pause) {
     delay_timer_.cancel();

@@ -22,7 +22,8 @@ class SpeedMeter {
   }
   void record_reply(size_t data_bytes) { totals_.sent_bytes += data_bytes; }
   /// Ends a round. `timer_delay` is how late the caller's timer ran. With `tracks_pauses`, the
-  /// delay timer keeps running between pauses, which makes a low `late_time_share` accurate too.
+  /// delay timer keeps running between pauses and while the probes are late, which makes a low
+  /// `late_time_share` accurate too.
   pb::SpeedReport measure_speed(Duration timer_delay, bool tracks_pauses);
   /// `peers` are the servers that can answer a probe.
   void send_probes(std::span<const ServerId> peers);

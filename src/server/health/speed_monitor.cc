@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "placement/machines.h"
 #include "placement/pool_version.h"
@@ -17,6 +18,9 @@ namespace {
 /// A server that is late or looks slow probes in every round.
 constexpr Duration kIdleProbeInterval = 1s;
 constexpr Duration kLatencyAveragingTime = 2s;
+/// Replaces a longer `Slowness::confirmation_time` after a return to more groups, which is likely
+/// to fail. After a reduction, the backlog must drain first.
+constexpr Duration kTrialConfirmationTime = 1s;
 /// From this size on, the leave of a machine costs at most the tenth that admission leaves free.
 constexpr size_t kMinMachineCountForLateness = 10;
 
@@ -42,17 +46,27 @@ void SpeedMonitor::run_round() {
     // Either end may lose them. `LinkProber` finds the links, and the committer decides.
     own.clear_network_seconds();
   }
+  const pb::ServerEntry& entry = context_.maps.get_own_entry();
+  const uint32_t quarters = count_served_quarters(entry);
+  if (const uint32_t previous = std::exchange(served_quarters_, quarters);
+      previous != quarters && is_on_trial(entry)) {
+    has_taken_groups_ = quarters > previous;
+    // The evidence was for another load.
+    evidence_ = {};
+    mean_latency_seconds_ = mean_network_seconds_ = 0;
+  }
   const std::vector<ServerId> peers = list_reference_peers();
   const bool is_slow = compare_speed(peers);
-  context_.device.set_awaiting_eviction(is_departing(context_.maps.get_own_entry()));
+  context_.device.set_awaiting_eviction(is_departing(entry) && !is_on_trial(entry));
   slow_time_ = is_slow ? now : slow_time_;
   // Without load, the device's capacity would be measured only every 5 s.
-  if (is_slow && !context_.maps.is_up() && capacity_time_ <= now - kIdleProbeInterval) {
+  if (is_slow && (!context_.maps.is_up() || quarters == 0) &&
+      capacity_time_ <= now - kIdleProbeInterval) {
     capacity_time_ = Time::max();
     context_.device.measure_capacity(
         lifetime_.guard([this] { capacity_time_ = context_.loop.now(); }));
   }
-  if (is_slow || meter_.get_probe_latency() > kLateProbeLatency ||
+  if (is_slow || is_on_trial(entry) || meter_.get_probe_latency() > kLateProbeLatency ||
       probe_time_ <= now - kIdleProbeInterval) {
     probe_time_ = now;
     meter_.send_probes(list_probed_peers(peers));
@@ -69,12 +83,15 @@ std::vector<ServerId> SpeedMonitor::list_reference_peers() const {
 
 bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   pb::PeerHeartbeatReply& report = monitor_.get_own_report();
+  const pb::ServerEntry& entry = context_.maps.get_own_entry();
   const std::string previous_reason = std::exchange(*report.mutable_slowness(), {});
   const Time now = context_.loop.now();
   const Duration elapsed = now - std::exchange(comparison_time_, now);
   const Duration evidence = std::exchange(evidence_, std::max<Duration>(evidence_ - elapsed, 0s));
-  mean_latency_seconds_ += (get_latency(report.speed()) - mean_latency_seconds_) *
-                           std::min(1.0, to_seconds(elapsed) / to_seconds(kLatencyAveragingTime));
+  const double weight = std::min(1.0, to_seconds(elapsed) / to_seconds(kLatencyAveragingTime));
+  mean_latency_seconds_ = std::lerp(mean_latency_seconds_, get_latency(report.speed()), weight);
+  mean_network_seconds_ =
+      std::lerp(mean_network_seconds_, report.speed().network_seconds(), weight);
   // One peer could be unusually fast, and a full log holds the probes back with all other writes.
   if (peers.size() < 2 || !context_.store.can_accept(ExtentKind::kData)) {
     return false;
@@ -85,11 +102,16 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     reports.push_back(&monitor_.get_peer(peer).reply.speed());
   }
   const pb::SpeedReport median = compute_median_speed(reports);
+  if (lacks_headroom(median)) {
+    congested_time_ = now;
+  }
+  if (was_device_slow_ && has_degraded_device(report.speed(), median, peak_capacity_)) {
+    degraded_time_ = now;
+  }
   std::optional<Slowness> slowness =
       diagnose_starvation(report.speed(), median, meter_.get_cpu_share());
   if (!context_.maps.is_up()) {
-    has_inherited_eviction_ |=
-        !context_.maps.has_joined() && is_out_voluntarily(context_.maps.get_own_entry());
+    has_inherited_eviction_ |= !context_.maps.has_joined() && is_out_voluntarily(entry);
     // A capacity that was measured during starvation says nothing about the device.
     if (std::exchange(was_starved_, slowness || is_starved(report.speed(), median)) &&
         !was_starved_) {
@@ -99,15 +121,28 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   }
   if (!slowness) {
     slowness = diagnose_slowness(report.speed(), median, peak_capacity_);
+    // On trial, a low throughput is no evidence.
+    if (slowness && is_on_trial(entry) && !slowness->is_collapse) {
+      slowness.reset();
+    }
   }
-  if (std::optional<Slowness> lateness = diagnose_lateness(
-          report.speed(), median, {mean_latency_seconds_, meter_.get_pause_wait_seconds()});
-      !slowness && lateness && is_leave_cheap()) {
+  const double probe_seconds =
+      std::max(mean_latency_seconds_, is_on_trial(entry) ? get_latency(report.speed()) : 0);
+  if (std::optional<Slowness> lateness =
+          diagnose_lateness(report.speed(), median,
+                            {probe_seconds, meter_.get_pause_wait_seconds(), meter_.get_cpu_share(),
+                             mean_network_seconds_ / std::max(mean_latency_seconds_, 1e-9)});
+      !slowness && lateness && (is_on_trial(entry) || is_leave_cheap())) {
     slowness = std::move(lateness);
   }
   if (!slowness) {
-    return is_departing(context_.maps.get_own_entry()) && is_slow_without_load(median);
+    return is_departing(entry) && is_slow_without_load(median) &&
+           !(is_on_trial(entry) && is_hot(report.speed(), median));
   }
+  if (is_on_trial(entry) && has_taken_groups_) {
+    slowness->confirmation_time = std::min(slowness->confirmation_time, kTrialConfirmationTime);
+  }
+  evidence_time_ = now;
   // One pause of this process is one observation.
   evidence_ = std::min(evidence + std::min(elapsed, 2 * kPeerHeartbeatInterval),
                        slowness->confirmation_time + kPeerHeartbeatInterval);
@@ -118,7 +153,9 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
           slowness->reason, report.speed().ShortDebugString(), median.ShortDebugString());
     }
     report.set_slowness(slowness->reason);
+    relative_speed_ = slowness->relative_speed;
     was_device_slow_ = slowness->is_device;
+    was_network_slow_ = slowness->is_network;
     was_cpu_saturated_ = is_cpu_saturated(report.speed(), median, meter_.get_cpu_share());
     has_device_collapsed_ = slowness->is_collapse;
     if (was_device_slow_ && has_inherited_eviction_) {
@@ -132,6 +169,14 @@ bool SpeedMonitor::is_slow_without_load(const pb::SpeedReport& median) const {
   const pb::SpeedReport& own = monitor_.get_own_report().speed();
   return is_still_slow(own, median, peak_capacity_) ||
          (has_frequent_pauses(own, median) && is_leave_cheap());
+}
+
+bool SpeedMonitor::lacks_headroom(const pb::SpeedReport& median) const {
+  // The probes look like the peers' if the same resource is saturated there too.
+  return is_congested(mean_latency_seconds_, median) ||
+         (was_network_slow_ && meter_.get_network_probe().get_fast_reply_time() <= slow_time_) ||
+         (was_cpu_saturated_ &&
+          meter_.get_cpu_share() * (served_quarters_ + 1) >= served_quarters_);
 }
 
 bool SpeedMonitor::is_leave_cheap() const {

@@ -20,12 +20,24 @@ class SpeedMonitor {
   /// Returns when this server was last much slower than its peers. Without load, only a slow device
   /// or a long delay shows.
   Time get_slow_time() const { return slow_time_; }
+  /// Returns when its slowness last delayed requests, which is the evidence for an eviction.
+  Time get_evidence_time() const { return evidence_time_; }
+  /// Returns when it last showed no room for another quarter of its groups.
+  Time get_congested_time() const { return congested_time_; }
+  /// Returns when its device was last degraded, if that was the cause of its slowness.
+  Time get_degraded_time() const { return degraded_time_; }
   /// Returns true if the device was the cause, which the probation tests, or if the network has
   /// been as fast as ever since `get_slow_time()`. A round trip does not measure the CPU's speed.
   bool has_proved_recovery() const {
     return was_device_slow_ ||
            (!was_cpu_saturated_ && meter_.get_network_probe().get_fast_reply_time() > slow_time_);
   }
+  bool has_requested_eviction() const { return relative_speed_.has_value(); }
+  /// See `Slowness::relative_speed`, for the latest request for an eviction.
+  double get_relative_speed() const { return relative_speed_.value_or(1); }
+  /// Returns true if the pool has so many machines that it loses less by a leave than by the wait
+  /// for a late server.
+  bool is_leave_cheap() const;
   /// See `Slowness::is_collapse`, for the latest request for an eviction.
   bool has_device_collapsed() const { return has_device_collapsed_; }
   const NetworkProbe& get_network_probe() const { return meter_.get_network_probe(); }
@@ -38,7 +50,8 @@ class SpeedMonitor {
   bool compare_speed(const std::vector<ServerId>& peers);
   /// For a server that is out or departs.
   bool is_slow_without_load(const pb::SpeedReport& median) const;
-  bool is_leave_cheap() const;
+  /// For a server on trial.
+  bool lacks_headroom(const pb::SpeedReport& median) const;
   /// Omits the servers of this machine from `peers`, unless no other remains.
   std::vector<ServerId> list_probed_peers(std::vector<ServerId> peers) const;
 
@@ -46,10 +59,13 @@ class SpeedMonitor {
   PeerMonitor& monitor_;
   SpeedMeter meter_;
   double peak_capacity_ = 0;
-  /// Exponentially weighted.
+  /// Exponentially weighted: of the whole probes, and of their round trips.
   double mean_latency_seconds_ = 0;
-  /// `Slowness::is_device` of the latest request for an eviction.
+  double mean_network_seconds_ = 0;
+  std::optional<double> relative_speed_;
+  /// These two are of the `Slowness` of the latest request for an eviction.
   bool was_device_slow_ = false;
+  bool was_network_slow_ = false;
   /// `is_cpu_saturated` at the same request.
   bool was_cpu_saturated_ = false;
   bool has_device_collapsed_ = false;
@@ -62,6 +78,13 @@ class SpeedMonitor {
   Duration evidence_{};
   Time comparison_time_ = context_.loop.now();
   Time slow_time_ = Time::min();
+  Time evidence_time_ = Time::min();
+  Time congested_time_ = Time::min();
+  Time degraded_time_ = Time::min();
+  /// In the latest round. See `count_served_quarters`.
+  uint32_t served_quarters_ = 0;
+  /// The present trial began with a return to more groups.
+  bool has_taken_groups_ = false;
   Time probe_time_ = Time::min();
   /// The end of the latest measurement of the device, or `Time::max()` during one.
   Time capacity_time_ = Time::min();

@@ -34,7 +34,8 @@ JoinRequest decode_join_request(const pb::MembershipReport& report) {
           .recovered_position = decode_position(offer.recovered_position()),
           .witnessed_position = decode_position(offer.witnessed_position()),
           .boot_id = offer.boot_id(),
-          .capacity_bytes = offer.capacity_bytes()};
+          .capacity_bytes = offer.capacity_bytes(),
+          .served_quarters = offer.has_served_quarters() ? offer.served_quarters() : kAllQuarters};
 }
 
 MembershipChange admit_candidates(const PoolEvidence& evidence, std::vector<Eviction> evictions) {

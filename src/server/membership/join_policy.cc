@@ -19,12 +19,8 @@ constexpr Duration kRejoinDelay = 2s;
 /// they have connected. A host repeats a hanging connection attempt after about 4 s.
 constexpr Duration kHostTimeout = 8s;
 constexpr uint32_t kMaxRejoinDoublings = 6;
-/// Multiplies the delay of a slow server whose probes show no recovery. Its return is a trial.
-constexpr int kTrialDelayFactor = 16;
 /// An evicted server forgets its dropped requests if a group still needs it after this long.
 constexpr Duration kMergeStartTimeout = 3s;
-/// A server that has been up for this long has its evictions forgotten.
-constexpr Duration kEvictionMemory = 120s;
 /// How long a restarted server waits for the peers that could reveal a rollback of its store.
 constexpr Duration kWitnessTimeout = 200ms;
 /// A failing device must not remain a second copy. Its leave only lets it out beside other
@@ -57,6 +53,7 @@ Result<> check_addresses(const pb::ServerEntry& entry, const std::vector<std::st
 }  // namespace
 
 void JoinPolicy::update_state() {
+  return_schedule_.update_state();
   const bool is_up = context_.maps.is_up();
   if (std::exchange(was_up_, is_up) != is_up) {
     stable_since_ = state_change_time_ = context_.loop.now();
@@ -108,6 +105,9 @@ void JoinPolicy::add_offer(pb::MembershipReport& report) {
   encode_position(monitor_.get_witnessed_position(), offer.mutable_witnessed_position());
   offer.set_boot_id(context_.config.boot_id);
   offer.set_capacity_bytes(context_.store.get_space_usage().capacity_bytes);
+  if (is_out_on_leave(entry) && context_.maps.has_joined()) {
+    offer.set_served_quarters(choose_served_quarters());
+  }
   Result<> checked = check_addresses(entry, context_.config.addresses);
   if (checked) {
     checked = check_join(context_.maps.get_map(), decode_join_request(report));
@@ -126,11 +126,36 @@ bool JoinPolicy::has_outlasted_evictions() const {
          context_.loop.now() - stable_since_ > kEvictionMemory;
 }
 
+void JoinPolicy::add_leave_request(pb::MembershipReport& report) const {
+  const pb::ServerEntry& entry = context_.maps.get_own_entry();
+  const uint32_t quarters = count_served_quarters(entry);
+  if (!report.slowness().empty() || (is_on_trial(entry) && return_schedule_.is_settled())) {
+    report.set_relative_speed(return_schedule_.estimate_relative_speed());
+  }
+  if (!report.slowness().empty()) {
+    report.set_leave_timeout_ms(choose_leave_timeout() / 1ms);
+    report.set_requested_quarters(return_schedule_.choose_fewer_quarters());
+  } else if (!is_on_leave(entry)) {
+    report.set_ends_departure(has_outlasted_departure());
+  } else if (quarters == 0 ? has_outlasted_departure() : return_schedule_.is_step_due()) {
+    report.set_requested_quarters(return_schedule_.choose_more_quarters());
+  }
+}
+
+uint32_t JoinPolicy::choose_served_quarters() const {
+  if (has_full_substitute()) {
+    return kAllQuarters;
+  }
+  // Otherwise a group needs this server, and gets it in any case.
+  return !probation_.is_running() && has_regained_speed() ? return_schedule_.choose_more_quarters()
+                                                          : 0;
+}
+
 // Without load, a slow link or CPU looks healthy, so the end of a departure is a trial.
 bool JoinPolicy::has_outlasted_departure() const {
   const pb::ServerEntry& entry = context_.maps.get_own_entry();
   const Duration delay = is_on_leave(entry) && speed_.has_proved_recovery()
-                             ? kProbationTime + compute_rejoin_delay(entry)
+                             ? std::max(kProbationTime, compute_rejoin_delay(entry))
                              : compute_trial_delay(entry);
   return is_departing(entry) && speed_.get_slow_time() < context_.loop.now() - delay;
 }

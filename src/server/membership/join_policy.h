@@ -6,6 +6,7 @@
 #include "protocol/membership.pb.h"
 #include "server/health/device_probation.h"
 #include "server/health/speed_monitor.h"
+#include "server/membership/return_schedule.h"
 
 namespace flowdisk {
 
@@ -18,17 +19,20 @@ class JoinPolicy {
   void update_state();
   /// Sets `join`, unless this server is up or unfit. Requires the links in `report`.
   void add_offer(pb::MembershipReport& report);
-  /// These two are for a server that is up.
+  /// For a server that is up, like the next function.
   bool has_outlasted_evictions() const;
-  bool has_outlasted_departure() const;
-  /// For a server that is slow.
-  Duration choose_leave_timeout() const;
+  /// Requests the next step of a slow server's leave or return. Requires `slowness` in `report`.
+  void add_leave_request(pb::MembershipReport& report) const;
 
  private:
   std::optional<pb::JoinOffer::Readiness> choose_readiness(
       const pb::MembershipReport& report) const;
   std::optional<pb::JoinOffer::Readiness> choose_needed_readiness(
       const pb::MembershipReport& report) const;
+  /// Returns the quarters of its groups to which this server, which is out on leave, returns.
+  uint32_t choose_served_quarters() const;
+  bool has_outlasted_departure() const;
+  Duration choose_leave_timeout() const;
   bool has_waited() const;
   bool has_healthy_device() const;
   /// Returns true if a peer still hears the process that the map names for this server.
@@ -46,6 +50,7 @@ class JoinPolicy {
   const SpeedMonitor& speed_;
   const Time start_time_ = context_.loop.now();
   DeviceProbation probation_{context_, monitor_};
+  ReturnSchedule return_schedule_{context_, speed_};
   Time probation_time_ = Time::min();
   Time refusal_log_time_ = Time::min();
   bool was_duplicate_ = false;

@@ -119,10 +119,7 @@ void Membership::add_own_state(pb::MembershipReport& report) {
                    report);
   report.set_is_device_late(context_.device.get_statistics().oldest_job_age >= kHealthyJobAge);
   report.set_slowness(monitor_.get_own_report().slowness());
-  if (!report.slowness().empty()) {
-    report.set_leave_timeout_ms(join_policy_.choose_leave_timeout() / 1ms);
-  }
-  report.set_ends_departure(join_policy_.has_outlasted_departure());
+  join_policy_.add_leave_request(report);
   report.set_resets_eviction_count(join_policy_.has_outlasted_evictions());
   for (const ServerId server : monitor_.get_neighbors()) {
     const PeerState& peer = monitor_.get_peer(server);

@@ -12,6 +12,9 @@
 namespace flowdisk {
 namespace {
 
+/// Two servers that are about equally slow do not displace each other in turn.
+constexpr double kExchangeLoadFactor = 1.5;
+
 /// Returns true if `is_served` holds for every group after `evictions`.
 template <typename Predicate>
 bool leaves_all_groups(const PoolEvidence& evidence, const std::vector<Eviction>& evictions,
@@ -102,21 +105,84 @@ std::vector<PlannedRestart> plan_restarts(const PoolEvidence& evidence) {
   return restarts;
 }
 
+/// For a server that is slow or departs.
+uint32_t get_requested_quarters(const pb::ServerEntry& entry, const pb::MembershipReport& report) {
+  return report.has_requested_quarters() || !is_departing(entry)
+             ? std::min(report.requested_quarters(), kAllQuarters)
+             : count_served_quarters(entry);
+}
+
+/// For a server that departs on leave.
+Departure plan_return(const pb::ClusterMap& map, ServerId server, uint32_t quarters) {
+  const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+  return quarters < kAllQuarters
+             ? Departure{server, entry.down_reason(), entry.leave_timeout_ms(), quarters}
+             : Departure{server, ""};
+}
+
+/// At the limit of the leaves, a server on trial takes back a quarter for `server`, if it then has
+/// much more speed for each of its groups.
+MembershipChange plan_exchange(const PoolEvidence& evidence, ServerId server,
+                               const std::string& reason, uint32_t timeout_ms,
+                               std::span<const ServerSpace> spaces) {
+  const pb::ClusterMap& map = evidence.get_map();
+  const auto get_quarters = [&](ServerId other) {
+    return count_served_quarters(map.servers(static_cast<int>(other)));
+  };
+  std::optional<ServerId> fastest;
+  double min_speed =
+      kExchangeLoadFactor * evidence.get_report(server).relative_speed() / get_quarters(server);
+  for (ServerId other = 0; other < evidence.get_server_count(); ++other) {
+    const pb::MembershipReport& report = evidence.get_report(other);
+    const double speed = report.relative_speed() / (get_quarters(other) + 1);
+    if (is_on_trial(map.servers(static_cast<int>(other))) && report.slowness().empty() &&
+        speed > min_speed) {
+      fastest = other;
+      min_speed = speed;
+    }
+  }
+  if (!fastest) {
+    return {};
+  }
+  const Departure step = plan_return(map, *fastest, get_quarters(*fastest) + 1);
+  const uint32_t quarters =
+      count_required_quarters(change_membership(map, {.departures = {step}}), server, spaces);
+  return quarters < get_quarters(server)
+             ? MembershipChange{.departures = {step, {server, reason, timeout_ms, quarters}}}
+             : MembershipChange{};
+}
+
 /// Returns the next step of `server`, which is slow for `reason`. A leave comes first. Without one,
 /// only one machine is out, and every group has two complete copies before the eviction.
 MembershipChange plan_slow_step(const PoolEvidence& evidence, ServerId server,
                                 const std::string& reason, std::span<const ServerSpace> spaces) {
   const pb::ClusterMap& map = evidence.get_map();
   const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
-  const uint32_t timeout_ms = is_departing(entry) ? entry.leave_timeout_ms()
-                                                  : evidence.get_report(server).leave_timeout_ms();
-  const bool allows_leave = can_take_leave(map, server, spaces);
-  if (allows_leave && entry.leave_time_ms() < timeout_ms) {
-    if (can_leave_all_groups(map, server)) {
+  const pb::MembershipReport& report = evidence.get_report(server);
+  // A device that collapses during a trial shortens the leave.
+  const uint32_t timeout_ms =
+      is_departing(entry) && (!is_on_trial(entry) || report.slowness().empty())
+          ? entry.leave_timeout_ms()
+          : report.leave_timeout_ms();
+  const uint32_t required_quarters = count_required_quarters(map, server, spaces);
+  const bool allows_leave = required_quarters < kAllQuarters;
+  const uint32_t served_quarters = count_served_quarters(entry);
+  const bool has_leave_time = entry.leave_time_ms() < timeout_ms;
+  if (has_leave_time && required_quarters >= served_quarters &&
+      get_requested_quarters(entry, report) < served_quarters) {
+    if (MembershipChange exchange = plan_exchange(evidence, server, reason, timeout_ms, spaces);
+        !exchange.is_empty()) {
+      return exchange;
+    }
+  }
+  if (allows_leave && has_leave_time) {
+    const uint32_t quarters = std::max(required_quarters, get_requested_quarters(entry, report));
+    if (quarters == 0 && can_leave_all_groups(map, server)) {
       return {.evictions = {{server, reason, /*is_voluntary=*/true, timeout_ms}}};
     }
-    return is_departing(entry) ? MembershipChange{}
-                               : MembershipChange{.departures = {{server, reason, timeout_ms}}};
+    return quarters < served_quarters
+               ? MembershipChange{.departures = {{server, reason, timeout_ms, quarters}}}
+               : MembershipChange{};
   }
   if (can_evict_voluntarily(map, server, spaces)) {
     return {.evictions = {{server, reason, /*is_voluntary=*/true}}};
@@ -145,8 +211,14 @@ std::optional<MembershipChange> plan_slow_server(const PoolEvidence& evidence,
     if (is_departing(entry) && report.ends_departure()) {
       return MembershipChange{.departures = {{server, ""}}};
     }
+    if (is_departing(entry) && is_on_leave(entry) &&
+        get_requested_quarters(entry, report) > count_served_quarters(entry)) {
+      return MembershipChange{
+          .departures = {plan_return(map, server, get_requested_quarters(entry, report))}};
+    }
     // A departing server has less load, and may no longer look slow.
-    const std::string& reason = is_departing(entry) ? entry.down_reason() : report.slowness();
+    const std::string& reason =
+        is_departing(entry) && report.slowness().empty() ? entry.down_reason() : report.slowness();
     if (reason.empty() || !are_all_healthy) {
       continue;
     }

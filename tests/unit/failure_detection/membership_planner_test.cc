@@ -260,6 +260,45 @@ TEST(MembershipPlanner, ACandidateThatReachesNobodyEvictsNobody) {
   EXPECT_THAT(pool.plan_change(true).evictions, IsEmpty());
 }
 
+/// Twenty machines, of which servers 0 to 7 serve half of their groups. That is the limit.
+class LeaveLimit : public testing::Test {
+ protected:
+  static constexpr uint32_t kTimeoutMs = 60'000;
+
+  LeaveLimit() {
+    for (ServerId server = 0; server < 8; ++server) {
+      pool.apply_change({.departures = {{server, "slow", kTimeoutMs, 2}}});
+    }
+    pb::MembershipReport& report = pool.get_report(8);
+    report.set_slowness("slower");
+    report.set_leave_timeout_ms(kTimeoutMs);
+    report.set_requested_quarters(1);
+    report.set_relative_speed(0.3);
+  }
+
+  uint32_t count_planned_quarters(ServerId server) const {
+    return count_served_quarters(
+        change_membership(pool.map, pool.plan_change(true)).servers(static_cast<int>(server)));
+  }
+
+  PlannerPool pool{{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19}};
+};
+
+TEST_F(LeaveLimit, ASlowerServerTakesAQuarterFromTheFastestOneOnTrial) {
+  pool.get_report(2).set_relative_speed(0.3);
+  EXPECT_TRUE(pool.plan_change(true).is_empty());
+  pool.get_report(3).set_relative_speed(0.6);
+  pool.get_report(4).set_relative_speed(1);
+  EXPECT_EQ(count_planned_quarters(3), 2);
+  EXPECT_EQ(count_planned_quarters(4), 3);
+  EXPECT_EQ(count_planned_quarters(8), 3);
+}
+
+TEST_F(LeaveLimit, ASlowServerLeavesAsManyGroupsAsAReturnHasFreed) {
+  pool.map = change_membership(pool.map, {.departures = {{0, ""}}});
+  EXPECT_EQ(count_planned_quarters(8), 2);
+}
+
 TEST(MembershipPlanner, IgnoresIndexesOutsideTheMap) {
   PlannerPool pool({0, 1, 2});
   pool.break_link(0, 1).set_server(1000);

@@ -64,6 +64,7 @@ class PlannerPool {
   MembershipChange plan_change(bool is_settled,
                                const std::vector<ServerId>& remote_servers = {}) const {
     PoolReports input;
+    input.spaces.assign(map.servers_size(), {.capacity_bytes = kGiB});
     if (is_settled) {
       input.remote_reports.emplace();
     }

@@ -158,6 +158,27 @@ TEST_F(SpeedComparison, ASaturatedEventLoopIsNoSlowDevice) {
   EXPECT_FALSE(diagnose_slowness(own, peers, peak_capacity).value_or(Slowness{}).is_device);
 }
 
+// The figures are those of a virtual machine that lost half of its time to the hypervisor.
+TEST_F(SpeedComparison, StolenTimeNamesTheCpuAndLeavesAPartOfTheSpeed) {
+  set_current_rates(10'000, 9300, 4200);
+  *peers.mutable_proved() = make_throughput(12'000, 12'000, 7000);
+  *own.mutable_current() = make_throughput(4500, 4400, 3600);
+  own.set_device_seconds(0.62);
+  own.set_late_time_share(0.45);
+  own.set_timer_delay_seconds(0.005);
+  const Slowness slowness = diagnose_slowness(own, peers, peak_capacity).value_or(Slowness{});
+  EXPECT_EQ(slowness.reason, "its CPU is too slow: 4500 units/s, expected 12000");
+  EXPECT_DOUBLE_EQ(slowness.relative_speed, 0.375);
+}
+
+TEST_F(SpeedComparison, ALateServerWithItsPeersWorkIsSlowOnlyIfItsTimersAreLateToo) {
+  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.2}));
+  own.set_late_time_share(0.8);
+  EXPECT_TRUE(diagnose_lateness(own, peers, {.probe_seconds = 0.2}));
+  own.mutable_current()->set_requests(1.3 * peers.current().requests());
+  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.2}));
+}
+
 TEST_F(SpeedComparison, ACpuIsSaturatedOnlyIfALateEventLoopRunsForMostOfTheTime) {
   EXPECT_FALSE(is_cpu_saturated(own, peers, 1));
   own.set_late_time_share(0.95);

@@ -95,6 +95,19 @@ TEST_F(Leaves, AtMostTwoMachinesOrATenthAreOut) {
   }
 }
 
+TEST_F(Leaves, ServersOnTrialMayLeaveAFifthOfTheMemberships) {
+  create_pool("abcdefghijklmnopqrstuvwxyz0123");
+  const auto is_within_limit = [&](uint32_t quarters) {
+    return is_within_leave_limit(map, [](ServerId server) { return server == 29; }, quarters);
+  };
+  for (ServerId server = 0; server < 11; ++server) {
+    EXPECT_EQ(is_within_limit(0), server <= 10) << server;
+    map = change_membership(map, {.departures = {{server, "slow", kTimeoutMs, 2}}});
+  }
+  EXPECT_TRUE(is_within_limit(2));
+  EXPECT_FALSE(is_within_limit(1));
+}
+
 TEST_F(Leaves, RequireAFinalizedUpgrade) {
   create_pool("abc");
   map.set_pool_version(kThirdPoolVersion);
@@ -144,6 +157,27 @@ TEST_F(Leaves, AFailureEndsTheLeaveOfItsGroupsOnly) {
     EXPECT_EQ(map.groups(index).has_absent_server(),
               is_home_server(group, 0) && find_member(group, 1) == nullptr);
   }
+}
+
+TEST_F(Leaves, ASlowServerReturnsAndLeavesByQuartersWithoutARebuild) {
+  create_pool("abcdef");
+  const uint32_t group_count = count_memberships(map, 0);
+  map = evict_servers(map, std::array{Eviction{0, "slow", /*is_voluntary=*/true, kTimeoutMs}});
+  map = join_server(map, {.server = 0, .store_id = 1, .incarnation = 1, .served_quarters = 0})
+            .value();
+  for (const uint32_t quarters : {1, 3, 2, 0, 2}) {
+    map = change_membership(map, {.departures = {{0, "slow", kTimeoutMs, quarters}}});
+    EXPECT_EQ(count_memberships(map, 0), group_count * quarters / kAllQuarters);
+    EXPECT_EQ(count_copying_members(), count_memberships(map, 0));
+  }
+  std::vector<Promotion> promotions;
+  for (GroupId index = 0; std::cmp_less(index, map.groups_size()); ++index) {
+    promotions.push_back({index, map.groups(static_cast<int>(index)).epoch()});
+  }
+  map = promote_members(map, 0, promotions);
+  EXPECT_EQ(count_copying_members(), 0);
+  EXPECT_EQ(summarize_groups(map).degraded_count, group_count / 2);
+  EXPECT_EQ(std::ranges::count_if(map.groups(), &pb::Group::has_absent_server), group_count / 2);
 }
 
 }  // namespace

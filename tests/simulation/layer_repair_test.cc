@@ -6,6 +6,7 @@
 #include "sim/cluster/snapshot_model.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/cluster/stored_layers.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -87,6 +88,17 @@ class LayerRepair : public testing::Test {
              find_member(cluster.get_map().groups(0), server) != nullptr;
     }));
     cluster.run_for(3s);
+  }
+
+  /// Accepts the loss of servers 0 and 2, which are down.
+  void continue_from_server_1() {
+    cluster.get_server(1).start();
+    cluster.run_for(5s);
+    for (const char* name : {"server-0", "server-2"}) {
+      const std::string target = fmt::format("/v1/servers/{}/abandon", name);
+      ASSERT_EQ(cluster.call_api("POST", target, {{"accept_data_loss", true}}).status, 200);
+    }
+    ASSERT_TRUE(cluster.wait_until_replicated());
   }
 
   std::string get_status() { return cluster.call_api("GET", "/v1/status").body.dump(); }
@@ -368,6 +380,31 @@ TEST_F(LayerRepair, ReturningMemberFreesTheDataBeneathAWriteOfAnEndedSession) {
   expect_intact_disk();
 }
 
+// Seed 1945005840 at 878d30aa.
+TEST_F(LayerRepair, ReturningMemberFreesTheDataBeneathAWriteThatItsSourceHasLost) {
+  const SimSnapshot& snapshot = take_snapshot();
+  cluster.block_backfill(2);
+  ASSERT_TRUE(disk->write_range(get_block(0)));
+  cluster.crash_and_evict(1);
+  cluster.run_for(2s);
+  cluster.corrupt_last_write(0);
+  for (const size_t host : {1, 0, 1, 0}) {
+    ASSERT_TRUE(cluster.attach_disk(*disk, host) && disk->write_range(get_block(1)));
+  }
+  // The source repairs its copy only after the promotion.
+  SingleGroupCluster::drop_fetch_replies(cluster.get_server(0));
+  return_home_server(1);
+  cluster.get_server(0).frame_filter = nullptr;
+  cluster.get_network().reset_connections({});
+  delete_snapshot(snapshot);
+  const std::string garbage = describe_garbage(cluster, disk->get_id(), {kMaxLayer});
+  take_snapshot();
+  cluster.run_for(3s);
+  EXPECT_EQ(describe_garbage(cluster, disk->get_id(), {1, kMaxLayer}), "");
+  expect_intact_disk();
+  expect_unless_open_bug("SNAP-1", garbage, IsEmpty());
+}
+
 // Seed 1945002336 at 2ea610eb.
 TEST_F(LayerRepair, WatermarkThatWasLostWithItsConnectionIsRepeated) {
   delete_snapshot(take_snapshot());
@@ -468,19 +505,33 @@ TEST_F(LayerRepair, AcceptedLossKeepsAnEarlierSnapshotAndSealsALaterOne) {
   cluster.get_server(0).crash();
   cluster.get_server(2).crash();
   reboot_host();
-  cluster.get_server(1).start();
-  cluster.run_for(5s);
-  for (const char* name : {"server-0", "server-2"}) {
-    const std::string target = fmt::format("/v1/servers/{}/abandon", name);
-    ASSERT_EQ(cluster.call_api("POST", target, {{"accept_data_loss", true}}).status, 200);
-  }
-  ASSERT_TRUE(cluster.wait_until_replicated());
+  continue_from_server_1();
   // The remaining copy has missed the later seal. No write may go beneath it.
   ASSERT_EQ(model.read_every_copy(later), 0);
   ASSERT_TRUE(disk->write_range(kWholeDisk) && trim_range(get_block(5)));
   EXPECT_EQ(model.read_every_copy(earlier) + model.read_every_copy(later), 0);
   EXPECT_EQ(model.describe_mismatch([](const SimSnapshot&, uint64_t) { return false; }),
             std::nullopt);
+}
+
+// Seed 1547001483 at 878d30aa.
+TEST_F(LayerRepair, DataBeneathAWriteThatAnAcceptedLossLeavesInDoubtStaysUntilTheNextSeal) {
+  delete_snapshot(take_snapshot());
+  cluster.block_backfill(2);
+  cluster.leave_write_in_doubt(1);
+  cluster.crash_and_evict(1);
+  cluster.move_disk();
+  ASSERT_TRUE(disk->write_range(get_block(1)));
+  cluster.get_server(0).crash();
+  cluster.get_server(2).crash();
+  continue_from_server_1();
+  const auto get_stored_bytes = [&] {
+    cluster.run_for(3s);
+    return cluster.get_server(1).get_role().get_store()->get_group_bytes(0);
+  };
+  EXPECT_EQ(get_stored_bytes(), kWholeDisk.length + kUnitBytes);
+  take_snapshot();
+  EXPECT_EQ(get_stored_bytes(), kWholeDisk.length);
 }
 
 TEST_F(LayerRepair, RebuildCopiesPagesThatEndInsideTheExtentsOfOtherLayers) {

@@ -73,10 +73,11 @@ pb::LayerState read_layer_state(const ServerNode& server, DiskId disk) {
 }
 
 bool is_garbage(const Extent& extent, std::span<const Extent> extents,
-                const std::set<LayerId>& read_layers) {
+                const std::set<LayerId>& read_layers, uint32_t first_excused_layer) {
   const auto reader = read_layers.lower_bound(get_layer(extent.range));
   const auto hides_extent = [&](const Extent& other) {
     return get_layer(other.range) > get_layer(extent.range) && get_layer(other.range) <= *reader &&
+           (!other.is_in_doubt || get_layer(other.range) < first_excused_layer) &&
            strip_layer(other.range).overlaps(strip_layer(extent.range));
   };
   return extent.kind != ExtentKind::kZero &&
@@ -109,8 +110,8 @@ uint64_t visit_every_copy(SimCluster& cluster, const SimDisk& disk, LayerId laye
   return unreadable_count;
 }
 
-std::string describe_garbage(SimCluster& cluster, DiskId disk,
-                             const std::set<LayerId>& read_layers) {
+std::string describe_garbage(SimCluster& cluster, DiskId disk, const std::set<LayerId>& read_layers,
+                             bool is_detached) {
   for (ServerId server = 0; server < cluster.get_servers().size(); ++server) {
     const ServerNode& node = cluster.get_server(server);
     for (GroupId group = 0; std::cmp_less(group, cluster.get_map().groups_size()); ++group) {
@@ -120,8 +121,11 @@ std::string describe_garbage(SimCluster& cluster, DiskId disk,
       const std::vector<Extent> extents =
           list_stored_extents(node, node.inspect_range({group, {disk, 0}, {disk, kMaxDiskBytes}}));
       const pb::LayerState state = read_layer_state(node, disk);
+      const bool awaits_repair =
+          is_detached || cluster.get_map().groups(static_cast<int>(group)).has_accepted_loss();
       for (const Extent& extent : extents) {
-        if (is_garbage(extent, extents, read_layers)) {
+        if (is_garbage(extent, extents, read_layers,
+                       awaits_repair ? state.top_layer() : UINT32_MAX)) {
           return fmt::format(
               "{} keeps garbage in group {}, disk {:x}, layer {}, offset {}, with the state {}",
               node.get_name(), group, disk, get_layer(extent.range),

@@ -16,8 +16,9 @@ uint64_t visit_every_copy(SimCluster& cluster, const SimDisk& disk, LayerId laye
                           absl::FunctionRef<void(uint64_t, ByteSpan)> visitor);
 
 /// Describes a data extent of `disk` on a complete member that none of `read_layers` can read, or
-/// returns an empty string. `kMaxLayer` stands for the disk itself.
-std::string describe_garbage(SimCluster& cluster, DiskId disk,
-                             const std::set<LayerId>& read_layers);
+/// returns an empty string. `kMaxLayer` stands for the disk itself. In a detached disk, or after an
+/// accepted loss, a write in doubt in the top layer hides nothing: the next session may undo it.
+std::string describe_garbage(SimCluster& cluster, DiskId disk, const std::set<LayerId>& read_layers,
+                             bool is_detached = false);
 
 }  // namespace flowdisk::sim

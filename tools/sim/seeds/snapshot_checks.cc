@@ -225,10 +225,16 @@ void SnapshotOperator::expect_no_garbage() {
   for (const Time end_time = cluster_.get_simulation().now() + kHealedTimeout;
        cluster_.get_simulation().now() < end_time; cluster_.run_for(1s)) {
     std::map<DiskId, std::set<LayerId>> layers = list_read_layers();
+    std::set<std::string> detached_names;
+    for (const nlohmann::json& disk : list_items("disks?state=detached")) {
+      detached_names.insert(disk.at("name"));
+    }
     const auto is_collected = [&](const auto& disk) {
       // The filler of a full pool has no snapshot, and many extents.
       return !has_snapshot(*disk) ||
-             (garbage = describe_garbage(cluster_, disk->get_id(), layers[disk->get_id()])).empty();
+             (garbage = describe_garbage(cluster_, disk->get_id(), layers[disk->get_id()],
+                                         detached_names.contains(disk->get_name())))
+                 .empty();
     };
     if (std::ranges::all_of(cluster_.get_disks(), is_collected)) {
       return;

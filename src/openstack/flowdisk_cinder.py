@@ -132,6 +132,11 @@ def convert_qos_specs(qos_name: str, specs: dict[str, str]) -> Json:
     return rates
 
 
+def is_thick_type(volume_type_id: str) -> bool:
+    specs = volume_types.get_volume_type_extra_specs(volume_type_id)
+    return bool(specs.get("provisioning:type") == "thick")
+
+
 def get_snapshot_name(snapshot: Any) -> str:
     return f"{snapshot.volume_name}@{snapshot.name}"
 
@@ -159,7 +164,10 @@ class FlowdiskDriver(driver.VolumeDriver):  # type: ignore[misc]
     def _update_volume_stats(self) -> None:
         self._update_policies()
         status = self.api.send_request("GET", "status")
-        free_bytes, used_bytes = status["free_bytes"], status["used_bytes"]
+        free_bytes, used_bytes = (
+            status["free_bytes"],
+            status["used_bytes"] + status["reserved_bytes"],
+        )
         self._stats = {
             "volume_backend_name": self.configuration.safe_get("volume_backend_name") or "flowdisk",
             "vendor_name": "flowdisk",
@@ -170,6 +178,7 @@ class FlowdiskDriver(driver.VolumeDriver):  # type: ignore[misc]
             "reserved_percentage": self.configuration.safe_get("reserved_percentage"),
             "max_over_subscription_ratio": self.configuration.max_over_subscription_ratio,
             "thin_provisioning_support": True,
+            "thick_provisioning_support": True,
             "QoS_support": True,
             "multiattach": False,
         }
@@ -217,6 +226,7 @@ class FlowdiskDriver(driver.VolumeDriver):  # type: ignore[misc]
             "size_bytes": volume.size * GIB,
             "serial": volume.id[:SERIAL_LENGTH],
             "from": origin,
+            "reserve_space": is_thick_type(volume.volume_type_id),
             **self._create_policy(volume.volume_type_id),
         }
         self.api.send_request("POST", "disks", disk)
@@ -271,6 +281,9 @@ class FlowdiskDriver(driver.VolumeDriver):  # type: ignore[misc]
 
     def retype(self, context: Any, volume: Any, new_type: Any, diff: Any, host: Json) -> bool:
         if volume_utils.extract_host(host["host"]) != volume_utils.extract_host(volume.host):
+            return False
+        if is_thick_type(new_type["id"]) != is_thick_type(volume.volume_type_id):
+            # A second request could fail, and leave the disk with half of each type.
             return False
         policy = self._create_policy(new_type["id"]) or DEFAULT_RATES
         self.api.send_request("PUT", f"disks/{volume.name}/policy", policy)

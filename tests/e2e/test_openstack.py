@@ -18,7 +18,9 @@ pytestmark = pytest.mark.xdist_group("openstack")
 
 @pytest.fixture(scope="module")
 def cluster(start_module_cluster):
-    cluster = start_module_cluster(servers=3, hosts=3, managers=2, etcd=1, set="libvirt_hook=true")
+    cluster = start_module_cluster(
+        servers=3, server_size="2G", hosts=3, managers=2, etcd=1, set="libvirt_hook=true"
+    )
     cluster.add_client("cinder", "provisioner")
     return cluster
 
@@ -116,7 +118,7 @@ def test_policies_follow_the_qos_specifications(cluster, cinder):
     cinder("retype_volume", volumes[2], gold)
     cinder("update_qos", qos_id, {"maxIOPS": "700"})
     statistics = cinder("get_statistics")
-    assert 0 < statistics["free_capacity_gb"] <= statistics["total_capacity_gb"] < 1.5
+    assert 0 < statistics["free_capacity_gb"] <= statistics["total_capacity_gb"] < 3
     assert list(map(get_rates, volumes)) == [(100, 700, MIB), (0, 0, 0), (100, 700, MIB)]
     for specs, message in [({"minIops": "1"}, "minIops=1"), ({"minIOPS": "999999"}, "capacity")]:
         with pytest.raises(ServiceError, match=message):
@@ -127,6 +129,19 @@ def test_policies_follow_the_qos_specifications(cluster, cinder):
     cinder("get_statistics")
     assert qos_id not in cluster.run("policy", "list").stdout
     assert cluster.run_json("disk", "list") == []
+
+
+def test_thick_volume_has_reserved_space(cluster, cinder):
+    thick, _ = cinder("create_type", extra_specs={"provisioning:type": "thick"})
+    before = cinder("get_statistics")
+    volume = cinder("create_volume", thick)
+    assert get_disk(cluster, volume)["reserve_space"]
+    wait_until(
+        lambda: cinder("get_statistics")["free_capacity_gb"] < before["free_capacity_gb"] - 0.9
+    )
+    with pytest.raises(ServiceError, match="room"):
+        cinder("create_volume", thick, size=8)
+    cinder("delete_volume", volume)
 
 
 def test_image_is_copied_to_a_volume_and_back(cluster, cinder, tmp_path):

@@ -83,10 +83,10 @@ class CinderService:
     def get_statistics(self):
         return self.manager.driver.get_volume_stats(refresh=True)
 
-    def create_type(self, specs=None):
+    def create_type(self, specs=None, extra_specs=None):
         """Returns the IDs of the volume type and of its QoS specification."""
         name = uuid.uuid4().hex
-        type_id = volume_types.create(self.context, name)["id"]
+        type_id = volume_types.create(self.context, name, extra_specs)["id"]
         if specs is None:
             return type_id, None
         qos = qos_specs.create(self.context, name, {"consumer": "back-end", **specs})

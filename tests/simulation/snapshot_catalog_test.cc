@@ -1,4 +1,5 @@
 // Snapshots, clones and rollbacks with the other operations of the catalog.
+#include <deque>
 #include <list>
 
 #include "manager/catalog/catalog_keys.h"
@@ -104,14 +105,30 @@ TEST_F(SnapshotFamily, DeletedDiskReturnsWithItsSnapshotsAndItsOrigin) {
 TEST_F(SnapshotFamily, ReadersAreFlowsUnderTheirOwnPolicy) {
   pool.send_request("POST", "policies",
                     {{"name", "backups"}, {"type", "aggregated"}, {"limit", 400}});
+  std::list<CharacterClient> readers;
   for (const std::string host : {"host-0", "host-1"}) {
     const Json body{{"host", host}, {"policy", "backups"}};
     const Json attached = pool.send_request("POST", "snapshots/vm@b/attach", body);
-    EXPECT_EQ(CharacterClient(pool, get_socket_path(attached)).read_text(), "bbaa");
+    EXPECT_EQ(readers.emplace_back(pool, get_socket_path(attached)).read_text(), "bbaa");
   }
+  std::deque<Time> window;
+  size_t max_read_count = 0;
+  std::function<void(CharacterClient&)> read_next = [&](CharacterClient& reader) {
+    reader.start_read(0, [&] {
+      window.push_back(pool.get_simulation().now());
+      while (window.front() <= window.back() - 5s) {
+        window.pop_front();
+      }
+      max_read_count = std::max(max_read_count, window.size());
+      read_next(reader);
+    });
+  };
+  std::ranges::for_each(readers, read_next);
+  pool.run_for(12s);
+  EXPECT_THAT(max_read_count * kCharacterBytes / kUnitBytes,
+              testing::AllOf(testing::Le(5 * 400), testing::Gt(5 * 360)));
   const Json flows = pool.get_json("flows")["items"];
   ASSERT_EQ(flows.size(), 2);
-  EXPECT_LE(flows[0]["limit"].get<int>() + flows[1]["limit"].get<int>(), 400);
   EXPECT_EQ((Json{flows[1]["name"], flows[1]["disk"]}), (Json{"vm@b@host-1", "vm@b"}));
   EXPECT_EQ(pool.get_json("status")["disk_count"], 2);
   EXPECT_THAT(pool.get_refusal("POST", "disks/vm@b@host-1/resize", {{"size_bytes", kGiB}}),

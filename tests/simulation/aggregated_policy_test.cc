@@ -266,8 +266,12 @@ TEST_P(DepartedMember, KeepsItsShareForAWindow) {
   EXPECT_THAT(highest, testing::AllOf(testing::Le(200), testing::Ge(195)));
 }
 
-TEST(AggregatedPolicy, SourceOfAMigrationKeepsDrainingUnderANewLeader) {
-  SimCluster cluster(kUnfinalizedPool);
+using MigratingMember = testing::TestWithParam<PoolVersion>;
+
+INSTANTIATE_TEST_SUITE_P(AggregatedPolicy, MigratingMember, kPoolVersions);
+
+TEST_P(MigratingMember, SourceKeepsDrainingUnderANewLeader) {
+  SimCluster cluster({.pool_version = GetParam()});
   create_aggregated_policy(cluster, "limit", 200);
   SimDisk& disk = *cluster.get_disks()[0];
   cluster.get_disks()[1]->start_workload(kSectorFlood);

@@ -22,10 +22,11 @@ class ReplayLogTest : public testing::Test {
   }
 
   /// Each write has a commit of its own, whose sequence is the write's.
-  void add_write(uint64_t sequence, uint64_t recorded_sequence) {
-    LoggedWrite write{
-        .record = {
-            .disk = kDisk, .range = {0, kSectorBytes}, .sequence = sequence, .group_epoch = 1}};
+  void add_write(uint64_t sequence, uint64_t recorded_sequence, uint64_t offset = 0) {
+    LoggedWrite write{.record = {.disk = kDisk,
+                                 .range = {offset, kSectorBytes},
+                                 .sequence = sequence,
+                                 .group_epoch = 1}};
     for (const pb::Member& member : group.members()) {
       write.copies.push_back(log.record_reply(map, member, {sequence, recorded_sequence}));
     }
@@ -62,7 +63,8 @@ TEST_F(ReplayLogTest, KeepsAtMostTwiceTheUnrecordedWrites) {
 TEST_F(ReplayLogTest, DropsTheOldestWritesAtItsLimit) {
   const uint64_t write_count = 2 * ReplayLogConfig().max_write_count;
   for (uint64_t sequence = 1; sequence <= write_count; ++sequence) {
-    add_write(sequence, 0);
+    // The log would remove an overwritten write before it drops the oldest.
+    add_write(sequence, 0, sequence * kSectorBytes);
     ASSERT_LE(log.get_write_count(), ReplayLogConfig().max_write_count);
   }
   restart_server(0);

@@ -30,4 +30,6 @@ The writer also omits each cluster of zeros; before, a whole chunk of up to 1 Mi
 
 The machine of the last two rows lost much time to its hypervisor in some runs, and two of the three runs of the new code reached the time limit of the whole benchmark before they printed anything. The quiet runs are those with 9.4 and 3.1 s.
 
+With two servers in format 2, on tmpfs at a load average of 100, three exports took 1.8, 1.4 and 1.4 s: 0.5 to 0.9 s for the scan, and 0.6 to 0.8 s for the copy. The agent and the servers now use most of the CPU time.
+
 The import of that chain still takes 22 to 44 s, most of it [in QEMU's block status](snapshot-catalog.md#export).

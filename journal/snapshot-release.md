@@ -3,7 +3,7 @@
 ## Problem
 
 After [the port](snapshot-port.md), snapshots needed `snapshot enable`. Only 6,324 of the 50,000 seeds had run, two checks had been [weakened](review-of-checks-in-0.3.0.md), every restore of the seeds
-used a current backup, and five rules had no directed test.
+used a current backup, and seven rules had no directed test.
 
 ## A wrong answer
 
@@ -59,12 +59,13 @@ Each rule was removed by an uncommitted patch.
 | the three fixes of SNAP-1 | `NewMemberFrees…`, `WatermarkThatWasLost…`, `ReturningMemberFrees…` |
 | the seal repeats its second round after a replay | `SealRepeatsItsSecondRoundAfterAReplay`, for an attached disk |
 | a trim of a deferred sector demands a tombstone | `TrimOfASectorThatIsDeferred…`, by the request's flag |
+| the collector waits for etcd's confirmation of its map | `HidesNothingUntilEtcdHasConfirmedTheMap` |
 | a standby host's view is signed | `StandbyHostCannotClaimOtherAncestors` |
 | the saved sequence number waits for the labels | both tests of `SavedLayerState`, one with a label above 48 KiB |
 
 The seal's test passed without its rule in three forms. In each, an eviction outlasted the manager's request, whose repetition sealed again. Both members are now rolled back, so that none is evicted.
 
-Two rules still have no directed test: the collector's wait for etcd's confirmation of its map, and a failure between a synchronization's tombstone and its erasure.
+One case still has no directed test: a failure between a synchronization's tombstone and its erasure.
 
 ## Reads with 100 snapshots
 

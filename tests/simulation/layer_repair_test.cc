@@ -101,6 +101,23 @@ class LayerRepair : public testing::Test {
     ASSERT_TRUE(cluster.wait_until_replicated());
   }
 
+  /// The fences carry the watermarks of three sessions.
+  void displace_watermark() {
+    for (const size_t host : {1, 0, 1, 0}) {
+      ASSERT_TRUE(cluster.attach_disk(*disk, host) && disk->write_range(get_block(1)));
+    }
+  }
+
+  /// The promotion of server 1 does not wait for the comparison of its writes in doubt.
+  void return_without_comparison_of_doubts() {
+    for (const ServerId server : {0, 2}) {
+      SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
+        return message.peer.sync_request().scan().purpose() == pb::ScanRequest::MERGED_READ;
+      });
+    }
+    return_home_server(1);
+  }
+
   std::string get_status() { return cluster.call_api("GET", "/v1/status").body.dump(); }
 
   void expect_intact_disk() {
@@ -335,46 +352,61 @@ TEST_F(LayerRepair, ReaderNeverGetsAnImageFromBeforeTheSeal) {
   EXPECT_THAT(model.list_violations(), IsEmpty());
 }
 
-TEST_F(LayerRepair, WriteThatStaysInDoubtInASealedLayerFreesTheDataBeneath) {
-  const SimSnapshot& first = take_snapshot();
-  ASSERT_TRUE(disk->write_range(get_block(0)));
-  cluster.crash_and_evict(1);
-  take_snapshot();
-  // The fences carry the watermarks of three sessions.
-  for (const size_t host : {1, 0, 1, 0}) {
-    ASSERT_TRUE(cluster.attach_disk(*disk, host) && disk->write_range(get_block(1)));
+/// Server 1 is complete, and has a write in doubt in the sealed layer 1, above `first`.
+class SealedWriteInDoubt : public LayerRepair {
+ protected:
+  void SetUp() override {
+    LayerRepair::SetUp();
+    first = &take_snapshot();
+    ASSERT_TRUE(disk->write_range(get_block(0)));
+    cluster.crash_and_evict(1);
+    take_snapshot();
+    displace_watermark();
+    return_without_comparison_of_doubts();
+    ASSERT_THAT(get_store().list_in_doubt(disk->get_id(), {UINT32_MAX}), Not(IsEmpty()));
   }
-  // Its promotion does not wait for the comparison of its writes in doubt.
-  for (const ServerId server : {0, 2}) {
-    SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
-      return message.peer.sync_request().scan().purpose() == pb::ScanRequest::MERGED_READ;
-    });
+
+  const BlockStore& get_store() { return *cluster.get_server(1).get_role().get_store(); }
+  std::string describe_disk_garbage() {
+    return describe_garbage(cluster, disk->get_id(), {1, kMaxLayer});
   }
-  return_home_server(1);
-  ASSERT_THAT(
-      cluster.get_server(1).get_role().get_store()->list_in_doubt(disk->get_id(), {UINT32_MAX}),
-      Not(IsEmpty()));
-  delete_snapshot(first);
+
+  const SimSnapshot* first = nullptr;
+};
+
+TEST_F(SealedWriteInDoubt, FreesTheDataBeneath) {
+  delete_snapshot(*first);
   cluster.run_for(3s);
-  EXPECT_EQ(describe_garbage(cluster, disk->get_id(), {1, kMaxLayer}), "");
+  EXPECT_EQ(describe_disk_garbage(), "");
   expect_intact_disk();
+}
+
+// The write of an evicted server may never have been acknowledged.
+TEST_F(SealedWriteInDoubt, HidesNothingUntilEtcdHasConfirmedTheMap) {
+  const auto has_released_layer = [&] {
+    pb::LayerState state;
+    get_store().visit_disk_labels(
+        [&](DiskId, std::string_view label) { state.ParseFromString(std::string(label)); });
+    return !state.table().released().empty();
+  };
+  ASSERT_EQ(cluster.call_api("DELETE", "/v1/snapshots/" + first->name).status, 200);
+  ASSERT_TRUE(cluster.get_simulation().run_until(has_released_layer, 5s));
+  cluster.get_metadata().set_available(false);
+  const uint64_t stored_bytes = get_store().get_group_bytes(0);
+  cluster.run_for(3s);
+  EXPECT_EQ(get_store().get_group_bytes(0), stored_bytes);
+  cluster.get_metadata().set_available(true);
+  cluster.run_for(5s);
+  EXPECT_EQ(get_store().get_group_bytes(0), stored_bytes - kUnitBytes);
 }
 
 // Seed 1545003745 at 161dcc4c.
 TEST_F(LayerRepair, ReturningMemberFreesTheDataBeneathAWriteOfAnEndedSession) {
   const SimSnapshot& snapshot = take_snapshot();
   ASSERT_TRUE(disk->write_range(get_block(0)));
-  // It misses the watermark, and the fences carry those of three sessions only.
   cluster.crash_and_evict(1);
-  for (const size_t host : {1, 0, 1, 0}) {
-    ASSERT_TRUE(cluster.attach_disk(*disk, host) && disk->write_range(get_block(1)));
-  }
-  for (const ServerId server : {0, 2}) {
-    SingleGroupCluster::delay_messages(cluster.get_server(server), [](const Message& message) {
-      return message.peer.sync_request().scan().purpose() == pb::ScanRequest::MERGED_READ;
-    });
-  }
-  return_home_server(1);
+  displace_watermark();
+  return_without_comparison_of_doubts();
   delete_snapshot(snapshot);
   expect_no_garbage();
   expect_intact_disk();
@@ -388,9 +420,7 @@ TEST_F(LayerRepair, ReturningMemberFreesTheDataBeneathAWriteThatItsSourceHasLost
   cluster.crash_and_evict(1);
   cluster.run_for(2s);
   cluster.corrupt_last_write(0);
-  for (const size_t host : {1, 0, 1, 0}) {
-    ASSERT_TRUE(cluster.attach_disk(*disk, host) && disk->write_range(get_block(1)));
-  }
+  displace_watermark();
   // The source repairs its copy only after the promotion.
   SingleGroupCluster::drop_fetch_replies(cluster.get_server(0));
   return_home_server(1);

@@ -280,7 +280,8 @@ void GroupSync::offer_extents(int member_index) {
   const auto& members = context_.maps.get_map().groups(plan_.source.group).members();
   if (offered_extents_.empty() || member_index > members.size()) {
     for (const Extent& extent : std::exchange(offered_extents_, {})) {
-      if (context_.access.get_layers().has_state(extent.disk) && is_superseded(*fences_, extent)) {
+      if (context_.access.get_layers().has_state(extent.disk) && is_superseded(*fences_, extent) &&
+          is_retained_version(extent)) {
         declined_versions_.emplace(extent.disk, extent.version);
       }
     }

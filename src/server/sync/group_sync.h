@@ -106,7 +106,7 @@ class GroupSync {
   /// See server/repair/rollback_repair.h. A write that is confirmed during a scan is among them
   /// too.
   std::vector<Extent> offered_extents_;
-  /// The offered versions of this page that no member needs, because it has collected or omitted
+  /// The retained versions of this page that no member needs, because it has collected or omitted
   /// them.
   std::set<std::pair<DiskId, Version>> declined_versions_;
   /// The versions of this page that were confirmed before its scan, and that may not be restored.

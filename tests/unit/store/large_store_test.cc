@@ -1,0 +1,79 @@
+// A store with too many segments for its recovery to read each.
+#include "store/format.h"
+#include "unit/store/store_fixture.h"
+
+namespace flowdisk {
+namespace {
+
+using store::kPageBytes;
+
+class LargeStoreTest : public StoreFixture {
+ protected:
+  LargeStoreTest() : StoreFixture(64 * kGiB) { migrates = true; }
+
+  /// Keeps commits in progress until the log has taken `segment_count` further segments.
+  void fill_segments(uint64_t segment_count) {
+    for (uint64_t byte_count = 0; byte_count < segment_count * geometry.segment_bytes;
+         byte_count += kMaxFragmentBytes) {
+      put_data({0, kMaxFragmentBytes}, ++last_tag);
+      simulation.run_for(100us);
+    }
+    wait_until_durable();
+  }
+
+  store::Superblock read_superblock() const {
+    return store::decode_superblock(device.read_now(0, kPageBytes).span()).value();
+  }
+
+  const store::Geometry geometry = store::choose_geometry(device.get_size());
+  uint64_t last_tag = 0;
+};
+
+TEST_F(LargeStoreTest, ARecoveryReadsOnlyTheLog) {
+  fill_segments(1);
+  const uint64_t read_bytes = device.get_counters().read_bytes;
+  ASSERT_TRUE(reopen());
+  EXPECT_LT(device.get_counters().read_bytes - read_bytes, 2 * geometry.segment_bytes + kMiB);
+  EXPECT_TRUE(has_data({0, kMaxFragmentBytes}, last_tag));
+}
+
+TEST_F(LargeStoreTest, ACommitStartsASegmentOnlyAfterTheMarkCoversItsPredecessor) {
+  device.get_options().write_latency = {20us, 2ms};
+  const uint64_t salt = read_superblock().salt;
+  int start_count = 0;
+  device.set_durable_page_observer([&](ByteSpan page) {
+    const auto header = store::load_value<store::CommitHeader>(page);
+    if (header.salt == salt && !header.is_seal() && header.position.offset > 0 &&
+        header.position.offset % geometry.segment_bytes == 0) {
+      ++start_count;
+      const Buffer mark = device.read_now(store::kSyncMarkOffset, kPageBytes);
+      EXPECT_GE(store::decode_sync_mark(mark.span(), salt)->sequence, header.position.sequence - 1);
+    }
+  });
+  fill_segments(12);
+  device.set_durable_page_observer(nullptr);
+  EXPECT_GE(start_count, 12);
+}
+
+TEST_F(LargeStoreTest, ALostSegmentOfTheLogIsDamageWithOrWithoutTheMark) {
+  fill_segments(3);
+  crash();
+  sim::DeviceImage image = device.get_durable_image();
+  const store::SegmentId segment = geometry.get_segment(find_data(last_tag / 2));
+  absl::erase_if(image, [&](const auto& page) {
+    return geometry.get_segment(page.first * kPageBytes) == segment;
+  });
+  for (const bool has_mark : {true, false}) {
+    if (!has_mark) {
+      image.erase(store::kSyncMarkOffset / kPageBytes);
+    }
+    device.restore_image(image);
+    const Result<> result = reopen();
+    ASSERT_FALSE(result);
+    EXPECT_THAT(result.error().message, testing::HasSubstr("follows it"));
+    crash();
+  }
+}
+
+}  // namespace
+}  // namespace flowdisk

@@ -8,6 +8,7 @@ from local_cluster import wait_until
 from metadata_loss import erase_etcd
 from stored_metadata import read_map
 from stored_pool import HOSTS, RELEASES, SERVERS, ResumableFrontEnd, StoredPool
+from test_store_index import read_superblock
 from test_upgrade import CATALOG_FIELDS, CURRENT_POOL_VERSION
 from test_vhost_user_faults import PAYLOAD, STATUS
 from verified_workload import verify_contents
@@ -42,6 +43,10 @@ def wait_for_stored_exports(pool):
     return {name: f"nbd+unix:///?socket={path}" for name, path in paths.items()}
 
 
+def list_store_formats(cluster):
+    return {read_superblock(cluster, server)[0] for server in SERVERS}
+
+
 def resume_stored_guest(pool):
     socket_path = pool.cluster.attach_disk("guest", protocol="vhost-user")
     memory, region = pool.files["guest/memory"], pool.files["guest/region"]
@@ -66,8 +71,10 @@ def test_stored_pool_serves_its_disks(start_cluster, release):
     wait_until(lambda: read_map(cluster).pool_version == POOL_VERSIONS[release], "the version", 30)
     if "guest/region" in pool.files:
         resume_stored_guest(pool)
+    assert list_store_formats(cluster) == {1}
     cluster.run("upgrade", "finalize")
     assert read_map(cluster).pool_version == CURRENT_POOL_VERSION
+    wait_until(lambda: list_store_formats(cluster) == {2}, "every store has format 2", 30)
     uris["detached"] = cluster.attach_disk("detached", "host-1")
     if "disks/deleted" in pool.files:
         cluster.run("disk", "recover", "deleted")

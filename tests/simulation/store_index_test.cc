@@ -155,15 +155,16 @@ TEST(StoreMigration, RunsBesideWrites) {
   expect_intact_copies(cluster);
 }
 
-TEST(StoreMigration, WaitsUntilTheUpgradeIsFinalized) {
-  SimCluster cluster(select_store_format(store::kFirstFormat));
-  const auto set_pool_version = [&](PoolVersion version) {
-    pb::ClusterMap map = advance_epoch(cluster.get_map());
-    map.set_pool_version(version);
-    ASSERT_TRUE(cluster.get_metadata().commit_now(
-        {.mutations = {{std::string(kMapKey), map.SerializeAsString()}}}));
-  };
-  set_pool_version(kThirdPoolVersion);
+void set_pool_version(SimCluster& cluster, PoolVersion version) {
+  pb::ClusterMap map = advance_epoch(cluster.get_map());
+  map.set_pool_version(version);
+  ASSERT_TRUE(cluster.get_metadata().commit_now(
+      {.mutations = {{std::string(kMapKey), map.SerializeAsString()}}}));
+}
+
+/// Takes a pool whose stores have kept format 1 to the state before `upgrade finalize`.
+void start_upgrade(SimCluster& cluster) {
+  set_pool_version(cluster, kThirdPoolVersion);
   cluster.run_for(2s);
   for (ServerNode* server : cluster.get_servers()) {
     server->config.migrates_store = true;
@@ -171,9 +172,91 @@ TEST(StoreMigration, WaitsUntilTheUpgradeIsFinalized) {
   }
   ASSERT_TRUE(cluster.wait_until_replicated());
   cluster.run_for(10s);
+}
+
+TEST(StoreMigration, WaitsUntilTheUpgradeIsFinalized) {
+  SimCluster cluster(select_store_format(store::kFirstFormat));
+  start_upgrade(cluster);
   EXPECT_EQ(count_migrated_servers(cluster), 0);
-  set_pool_version(kCurrentPoolVersion);
+  set_pool_version(cluster, kCurrentPoolVersion);
   EXPECT_TRUE(cluster.wait_until([&] { return count_migrated_servers(cluster) == 4; }));
+}
+
+/// Four disks take a share of the stores' capacity. Three reserve 80% of the pool's 8,000 units/s.
+class SlowFilledPool : public testing::Test {
+ protected:
+  void fill_pool(uint32_t store_format, double used_share, uint64_t request_bytes) {
+    ClusterOptions options = select_store_format(store_format, {.device_bytes = 96 * kMiB});
+    options.server.has_rebuild_reserve = false;
+    SimCluster& pool = cluster.emplace(options);
+    const uint64_t capacity_bytes = get_store(pool, 0).get_space_usage().capacity_bytes;
+    const uint64_t disk_bytes = static_cast<uint64_t>(used_share * capacity_bytes / 2) / kMiB * kMiB;
+    for (int index = 0; index < 4; ++index) {
+      write_blocks(pool,
+                   pool.add_disk({.host = index % 2,
+                                  .size_bytes = disk_bytes,
+                                  .reservation = index < 3 ? kReservation : 0}),
+                   request_bytes);
+    }
+  }
+
+  void start_overwrites(uint64_t request_bytes) {
+    for (int index = 0; index < 4; ++index) {
+      cluster->get_disks()[index]->start_workload(
+          {.rate = index < 3 ? 1.0 * kReservation / count_units(request_bytes) : 0,
+           .queue_depth = 32,
+           .write_share = 1,
+           .sizes = {{request_bytes}},
+           .alignment = request_bytes});
+    }
+  }
+
+  static constexpr uint64_t kReservation = 8000 * 0.8 / 2 / 3;
+  std::optional<SimCluster> cluster;
+};
+
+TEST_F(SlowFilledPool, ReservationsHoldWhileItsStoresMigrate) {
+  fill_pool(store::kFirstFormat, 0.9, 4 * kKiB);
+  start_upgrade(*cluster);
+  start_overwrites(4 * kKiB);
+  cluster->run_for(8s);
+  ASSERT_EQ(count_migrated_servers(*cluster), 0);
+  set_pool_version(*cluster, kCurrentPoolVersion);
+  cluster->run_for(8s);
+  EXPECT_EQ(count_migrated_servers(*cluster), 4);
+  EXPECT_THAT(cluster->finish_and_list_violations(), IsEmpty());
+}
+
+TEST_F(SlowFilledPool, ReservationsHoldWhileItIsOverwrittenThreeTimes) {
+  // About the mean of a fleet.
+  constexpr uint64_t kRequestBytes = 32 * kKiB;
+  fill_pool(store::kSecondFormat, 0.82, kRequestBytes);
+  ASSERT_GT(get_store(*cluster, 0).get_space_usage().get_used_share(), 0.75);
+  const auto count_device_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const ServerNode* server : cluster->get_servers()) {
+      byte_count += server->device.get_counters().written_bytes;
+    }
+    return byte_count;
+  };
+  const auto count_client_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const auto& disk : cluster->get_disks()) {
+      byte_count += disk->get_history().record.requests.size() * kRequestBytes;
+    }
+    return byte_count;
+  };
+  const uint64_t initial_device_bytes = count_device_bytes();
+  const uint64_t stored_bytes = count_client_bytes();
+  start_overwrites(kRequestBytes);
+  while (count_client_bytes() < 4 * stored_bytes) {
+    cluster->run_for(1s);
+  }
+  const double amplification = 0.5 * (count_device_bytes() - initial_device_bytes) /
+                               (count_client_bytes() - stored_bytes);
+  RecordProperty("write_amplification", fmt::format("{:.2f}", amplification));
+  EXPECT_LT(amplification, 1.5);
+  EXPECT_THAT(cluster->finish_and_list_violations(), IsEmpty());
 }
 
 constexpr uint64_t kTrimCount = 4096;

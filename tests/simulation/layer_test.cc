@@ -466,12 +466,12 @@ TEST_F(LayerAccess, RevocationOfAReaderSurvivesARestartAndEndsWithItsSnapshot) {
   const auto count_stored_records = [&] {
     const BlockStore& store = *cluster.get_server(1).get_role().get_store();
     int count = 0;
-    store.visit_fences([&](DiskId, Session fence) { count += is_saved_revocation(fence) ? 0 : 1; });
+    store.visit_fences([&](DiskId, Session) { ++count; });
     store.visit_disk_labels([&](DiskId, std::string_view label) {
       pb::LayerState state;
       count += state.ParseFromString(std::string(label)) ? state.revoked_readers_size() : 0;
     });
-    return count + (store.get_fence(~kReader) != Session{} ? 1 : 0);
+    return count + (store.get_revocation(kReader) != StoredRevocation{} ? 1 : 0);
   };
   const int record_count = count_stored_records();
   ASSERT_EQ(open_session(kReader, view, sign_view(kReader, view)), pb::OpenReply::OK);

@@ -41,7 +41,7 @@ class RevocationHistory : public testing::Test {
 
   size_t count_missing_purges() {
     return std::ranges::count_if(purged_disks, [&](DiskId disk) {
-      return !is_saved_revocation(server.get_role().get_store()->get_fence(~disk));
+      return server.get_role().get_store()->get_revocation(disk) == StoredRevocation{};
     });
   }
 

@@ -190,7 +190,8 @@ class SlowFilledPool : public testing::Test {
     options.server.has_rebuild_reserve = false;
     SimCluster& pool = cluster.emplace(options);
     const uint64_t capacity_bytes = get_store(pool, 0).get_space_usage().capacity_bytes;
-    const uint64_t disk_bytes = static_cast<uint64_t>(used_share * capacity_bytes / 2) / kMiB * kMiB;
+    const uint64_t disk_bytes =
+        static_cast<uint64_t>(used_share * capacity_bytes / 2) / kMiB * kMiB;
     for (int index = 0; index < 4; ++index) {
       write_blocks(pool,
                    pool.add_disk({.host = index % 2,
@@ -252,8 +253,8 @@ TEST_F(SlowFilledPool, ReservationsHoldWhileItIsOverwrittenThreeTimes) {
   while (count_client_bytes() < 4 * stored_bytes) {
     cluster->run_for(1s);
   }
-  const double amplification = 0.5 * (count_device_bytes() - initial_device_bytes) /
-                               (count_client_bytes() - stored_bytes);
+  const double amplification =
+      0.5 * (count_device_bytes() - initial_device_bytes) / (count_client_bytes() - stored_bytes);
   RecordProperty("write_amplification", fmt::format("{:.2f}", amplification));
   EXPECT_LT(amplification, 1.5);
   EXPECT_THAT(cluster->finish_and_list_violations(), IsEmpty());

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "server/requests/revocation_table.h"
-
 namespace flowdisk {
 namespace {
 
@@ -75,11 +73,7 @@ void SessionHistory::drop_disk(DiskId disk) {
 
 FenceSnapshot SessionHistory::list_fences() const {
   FenceSnapshot fences;
-  store_.visit_fences([&](DiskId disk, Session session) {
-    if (!is_saved_revocation(session)) {
-      fences.emplace_back(disk, session);
-    }
-  });
+  store_.visit_fences([&](DiskId disk, Session session) { fences.emplace_back(disk, session); });
   return fences;
 }
 

@@ -79,7 +79,7 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
   orphans_.clear();
   // A disk has no extent without a fence.
   context_.store.visit_fences([&](DiskId disk, Session fence) {
-    if (!known_disks.contains(disk) && !is_saved_revocation(fence)) {
+    if (!known_disks.contains(disk)) {
       pb::Orphan& orphan = orphans_[disk];
       orphan.set_disk(disk);
       orphan.set_attach_epoch(fence.attach_epoch);

@@ -165,6 +165,16 @@ class SlowIndexStore final : public BlockStore {
     store_->visit_disk_labels(visitor);
   }
   Session get_fence(DiskId disk) const override { return store_->get_fence(disk); }
+  StoredRevocation get_revocation(DiskId disk) const override {
+    return store_->get_revocation(disk);
+  }
+  void raise_revocation(DiskId disk, StoredRevocation revocation) override {
+    store_->raise_revocation(disk, revocation);
+  }
+  uint64_t get_revocation_sequence() const override { return store_->get_revocation_sequence(); }
+  void raise_revocation_sequence(uint64_t sequence) override {
+    store_->raise_revocation_sequence(sequence);
+  }
   void raise_fence(DiskId disk, Session session) override { store_->raise_fence(disk, session); }
   void visit_fences(absl::FunctionRef<void(DiskId, Session)> visitor) const override {
     store_->visit_fences(visitor);

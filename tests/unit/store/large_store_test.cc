@@ -9,13 +9,15 @@ using store::kPageBytes;
 
 class LargeStoreTest : public StoreFixture {
  protected:
+  static constexpr uint64_t kTagStep = kMaxFragmentBytes / kSectorBytes;
+
   LargeStoreTest() : StoreFixture(64 * kGiB) { migrates = true; }
 
   /// Keeps commits in progress until the log has taken `segment_count` further segments.
   void fill_segments(uint64_t segment_count) {
     for (uint64_t byte_count = 0; byte_count < segment_count * geometry.segment_bytes;
          byte_count += kMaxFragmentBytes) {
-      put_data({0, kMaxFragmentBytes}, ++last_tag);
+      put_data({0, kMaxFragmentBytes}, last_tag += kTagStep);
       simulation.run_for(100us);
     }
     wait_until_durable();
@@ -59,7 +61,7 @@ TEST_F(LargeStoreTest, ALostSegmentOfTheLogIsDamageWithOrWithoutTheMark) {
   fill_segments(3);
   crash();
   sim::DeviceImage image = device.get_durable_image();
-  const store::SegmentId segment = geometry.get_segment(find_data(last_tag / 2));
+  const store::SegmentId segment = geometry.get_segment(find_data(last_tag / kTagStep / 2 * kTagStep));
   absl::erase_if(image, [&](const auto& page) {
     return geometry.get_segment(page.first * kPageBytes) == segment;
   });

@@ -61,6 +61,7 @@ TEST_F(StoredRevocationTest, TheFencesOfRelease021KeepTheirMeaningThroughAMigrat
     EXPECT_EQ(store->get_revocation_sequence(), kSequence);
     EXPECT_EQ(store->get_index_status().format_version, 1U + count);
     store->permit_migration();
+    simulation.run_for(10ms);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/stored_data.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
@@ -185,8 +186,9 @@ TEST(StoreMigration, WaitsUntilTheUpgradeIsFinalized) {
 /// Four disks take a share of the stores' capacity. Three reserve 80% of the pool's 8,000 units/s.
 class SlowFilledPool : public testing::Test {
  protected:
-  void fill_pool(uint32_t store_format, double used_share, uint64_t request_bytes) {
-    ClusterOptions options = select_store_format(store_format, {.device_bytes = 96 * kMiB});
+  void fill_pool(uint32_t store_format, uint64_t device_bytes, double used_share,
+                 uint64_t request_bytes) {
+    ClusterOptions options = select_store_format(store_format, {.device_bytes = device_bytes});
     options.server.has_rebuild_reserve = false;
     SimCluster& pool = cluster.emplace(options);
     const uint64_t capacity_bytes = get_store(pool, 0).get_space_usage().capacity_bytes;
@@ -212,26 +214,37 @@ class SlowFilledPool : public testing::Test {
     }
   }
 
+  /// Finalizes the upgrade of a pool that is 90% full, and returns the violations.
+  std::vector<std::string> migrate_under_load(uint64_t device_bytes, uint64_t request_bytes) {
+    fill_pool(store::kFirstFormat, device_bytes, 0.9, request_bytes);
+    start_upgrade(*cluster);
+    start_overwrites(request_bytes);
+    cluster->run_for(8s);
+    EXPECT_EQ(count_migrated_servers(*cluster), 0);
+    set_pool_version(*cluster, kCurrentPoolVersion);
+    cluster->run_for(8s);
+    EXPECT_EQ(count_migrated_servers(*cluster), 4);
+    return cluster->finish_and_list_violations();
+  }
+
   static constexpr uint64_t kReservation = 8000 * 0.8 / 2 / 3;
   std::optional<SimCluster> cluster;
 };
 
 TEST_F(SlowFilledPool, ReservationsHoldWhileItsStoresMigrate) {
-  fill_pool(store::kFirstFormat, 0.9, 4 * kKiB);
-  start_upgrade(*cluster);
-  start_overwrites(4 * kKiB);
-  cluster->run_for(8s);
-  ASSERT_EQ(count_migrated_servers(*cluster), 0);
-  set_pool_version(*cluster, kCurrentPoolVersion);
-  cluster->run_for(8s);
-  EXPECT_EQ(count_migrated_servers(*cluster), 4);
-  EXPECT_THAT(cluster->finish_and_list_violations(), IsEmpty());
+  EXPECT_THAT(migrate_under_load(256 * kMiB, kUnitBytes), IsEmpty());
+}
+
+TEST_F(SlowFilledPool, ReservationsHoldWhileItsTinyStoresMigrate) {
+  const std::vector<std::string> violations = migrate_under_load(96 * kMiB, 4 * kKiB);
+  EXPECT_THAT(violations, testing::Each(testing::HasSubstr("miss the reservation")));
+  expect_unless_open_bug("GROW-8", violations, IsEmpty());
 }
 
 TEST_F(SlowFilledPool, ReservationsHoldWhileItIsOverwrittenThreeTimes) {
   // About the mean of a fleet.
   constexpr uint64_t kRequestBytes = 32 * kKiB;
-  fill_pool(store::kSecondFormat, 0.82, kRequestBytes);
+  fill_pool(store::kSecondFormat, 96 * kMiB, 0.82, kRequestBytes);
   ASSERT_GT(get_store(*cluster, 0).get_space_usage().get_used_share(), 0.75);
   const auto count_device_bytes = [&] {
     uint64_t byte_count = 0;

@@ -61,7 +61,8 @@ TEST_F(LargeStoreTest, ALostSegmentOfTheLogIsDamageWithOrWithoutTheMark) {
   fill_segments(3);
   crash();
   sim::DeviceImage image = device.get_durable_image();
-  const store::SegmentId segment = geometry.get_segment(find_data(last_tag / kTagStep / 2 * kTagStep));
+  const store::SegmentId segment =
+      geometry.get_segment(find_data(last_tag / kTagStep / 2 * kTagStep));
   absl::erase_if(image, [&](const auto& page) {
     return geometry.get_segment(page.first * kPageBytes) == segment;
   });

@@ -70,3 +70,5 @@ Loading a trim's neighbors in its own job was not built. It costs a read in each
 - Recovery reads the first page of every segment. That is 114,000 reads on a drive, and 343,000 on an array of 92 TB: 4.6 s at 75,000 reads/s. The sync mark does not replace them,
   because commits may run ahead of it, and a later log could continue into such a leftover commit.
 - A flush, a merge and the manifest are not deducted from the capacity (QOS-6).
+
+The long steps and the read of every segment were [removed later](checkpoint-steps.md), and so was [the setting](converting-stores.md).

@@ -4,9 +4,10 @@
 // No callback but `on_stalled` runs inside a call to these interfaces.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/buffer.h"
 #include "base/types.h"
@@ -19,7 +20,7 @@ struct DiskReply {
   /// No value if the request was discarded by `Flow::discard_requests`.
   std::optional<IoResult> result;
   /// For a read: consecutive pieces that add up to the request's length.
-  std::vector<Buffer> data;
+  absl::InlinedVector<Buffer, 1> data;
   /// Of the server's reply that completed the request.
   ReplyTiming timing;
 };

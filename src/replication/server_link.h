@@ -2,7 +2,7 @@
 // answered or cancelled. No callback runs inside a call.
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <memory>
 #include <variant>
@@ -93,13 +93,14 @@ class ServerLink {
     /// Part of `uncredited_units_`.
     bool is_uncredited = false;
   };
-  using CallTable = absl::flat_hash_map<CallId, Call>;
+  /// In a flat table, each call would occupy several cache lines that were not used recently.
+  using CallTable = absl::node_hash_map<CallId, Call>;
 
-  bool has_priority(const Call& call) const;
+  bool has_priority(const Call& call, Time now) const;
   CallId add_call(Call call);
-  Call remove_call(CallTable::iterator entry);
+  CallTable::node_type remove_call(CallTable::iterator entry);
   void transmit_call(Call& call);
-  void transmit_io(Call& call, IoCall& io);
+  void transmit_io(Call& call, IoCall& io, Time now);
   bool needs_credit(const Call& call, Time now) const;
   void unassign_calls(const Route& route);
   /// Requires a responsive route.

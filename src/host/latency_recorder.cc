@@ -11,8 +11,10 @@ void LatencyRecorder::record_request(DiskId disk, Operation operation, const Req
     latency = std::make_unique<DiskLatency>();
     start_time_ = std::min(start_time_, times.reply_time);
   }
+  const ReplyTiming& reply = times.last_reply;
   latency->histograms.record_request(operation, times.reply_time - times.arrival_time,
-                                     times.last_reply.transit_time, times.last_reply.residence);
+                                     reply.transit_time + reply.credit_transit_time,
+                                     reply.residence + reply.credit_residence);
   latency->limit_wait += times.limit_wait;
 }
 

@@ -43,6 +43,9 @@ struct ReplyTiming {
   /// The queueing delay beyond `IoReply::common_delay`. Negative if the request met less.
   Duration host_delay{};
   bool was_due = false;
+  /// Of the write's earlier request for credit, which waits in the server as a read does.
+  Duration credit_residence{};
+  Duration credit_transit_time{};
 };
 
 /// What rate control adds to a fragment.

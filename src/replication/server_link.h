@@ -86,6 +86,9 @@ class ServerLink {
     /// `transmission_count_` before the latest transmission.
     uint64_t transmission_index = 0;
     Time send_time;
+    /// See `ReplyTiming`.
+    Duration credit_residence{};
+    Duration credit_transit_time{};
     /// Of the latest transmission.
     bool has_priority = false;
     /// The latest transmission asked for credit, and carried no data.

@@ -99,6 +99,16 @@ TEST_F(DiagnosisTest, BusyPool) {
   EXPECT_EQ(run_workload({})["bottleneck"], "fair_share");
 }
 
+TEST_F(DiagnosisTest, WaitForWriteCreditCountsAsTimeInTheServer) {
+  for (int index = 0; index < 6; ++index) {
+    cluster.add_disk({.host = 1}).start_workload({.queue_depth = 32, .sizes = {{64 * kKiB}}});
+  }
+  const Json write = run_workload(
+      {.queue_depth = 2, .write_share = 1, .sizes = {{32 * kKiB}}})["flow"]["latency"]["write"];
+  EXPECT_LT(write["host_seconds"].get<double>(), 0.1 * write["device_seconds"].get<double>())
+      << write;
+}
+
 TEST_F(DiagnosisTest, DeepQueueInABusyPoolIsNoStall) {
   cluster.add_disk({.host = 1}).start_workload({.queue_depth = 32, .sizes = {{64 * kKiB}}});
   const Json diagnosis =

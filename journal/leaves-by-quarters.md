@@ -52,6 +52,11 @@ With slightly faster CPUs, the first two rows met 99.1 and 100%, at 38,000 and 4
 
 The first choice of groups was a range of indexes. A disk's hot range then had the slow server as often as before, or never.
 
+## On processes
+
+One of ten servers was stopped for 60% of the time, in pauses of 5 to 100 ms, for 20 s under a light load on shared cores. It left after 6.3 s and named its CPU. It took its groups back in four steps within 6.6 s, and no window was missed.
+But the first step came 18 s after the last pause: on a busy machine, no round trip was near the shortest one. Pauses that continued without load and have ended now count as a recovery.
+
 ## The substitute ends at the return
 
 Two of twelve devices recovered in a pool that was 88% reserved, and the disks got 89% of their reservations for the whole catch-up. A third of the groups then had three members, which adds 15% to the writes (computed).

@@ -353,6 +353,16 @@ TEST_F(JitteryNetwork, ARecoveredDeviceReturnsWithoutATrialDelay) {
   expect_promises();
 }
 
+TEST_F(JitteryNetwork, AProcessWhosePausesHaveEndedReturnsWithoutATrialDelay) {
+  start_writer(300);
+  cluster.run_for(120s);
+  cluster.record_failover("server-1 is throttled");
+  throttle_process(10s, 85ms, 5ms);
+  ASSERT_FALSE(is_up());
+  EXPECT_TRUE(wait_until_up(8s));
+  expect_promises();
+}
+
 /// A slow CPU adds under a third to a round trip.
 class HighLatencyNetwork : public EvictionTest {
  protected:

@@ -35,6 +35,14 @@ SpeedMonitor::SpeedMonitor(const ServerContext& context, Network& network, PeerM
   round_timer_.start_at(round_deadline_);
 }
 
+bool SpeedMonitor::has_proved_recovery() const {
+  const bool was_paused_without_load = has_requested_eviction() && !was_network_slow_ &&
+                                       slow_time_ > evidence_time_ + kUnloadingTime;
+  return was_device_slow_ ||
+         (!was_cpu_saturated_ && (was_paused_without_load ||
+                                  meter_.get_network_probe().get_fast_reply_time() > slow_time_));
+}
+
 void SpeedMonitor::run_round() {
   const Time now = context_.loop.now();
   pb::SpeedReport& own = *monitor_.get_own_report().mutable_speed() =

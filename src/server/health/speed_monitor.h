@@ -9,6 +9,9 @@
 
 namespace flowdisk {
 
+/// After a leave, the queues drain and the device's capacity is measured anew within this time.
+inline constexpr Duration kUnloadingTime = 2s;
+
 class SpeedMonitor {
  public:
   SpeedMonitor(const ServerContext& context, Network& network, PeerMonitor& monitor,
@@ -26,12 +29,10 @@ class SpeedMonitor {
   Time get_congested_time() const { return congested_time_; }
   /// Returns when its device was last degraded, if that was the cause of its slowness.
   Time get_degraded_time() const { return degraded_time_; }
-  /// Returns true if the device was the cause, which the probation tests, or if the network has
-  /// been as fast as ever since `get_slow_time()`. A round trip does not measure the CPU's speed.
-  bool has_proved_recovery() const {
-    return was_device_slow_ ||
-           (!was_cpu_saturated_ && meter_.get_network_probe().get_fast_reply_time() > slow_time_);
-  }
+  /// Returns true if the device was the cause, which the probation tests, if the cause was pauses
+  /// that continued without load, or if the network has been as fast as ever since
+  /// `get_slow_time()`. A round trip does not measure the CPU's speed.
+  bool has_proved_recovery() const;
   bool has_requested_eviction() const { return relative_speed_.has_value(); }
   /// See `Slowness::relative_speed`, for the latest request for an eviction.
   double get_relative_speed() const { return relative_speed_.value_or(1); }

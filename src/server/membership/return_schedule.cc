@@ -11,8 +11,6 @@ namespace {
 constexpr Duration kStepTime = 2s;
 /// Each failed return multiplies `kStepTime` by four, up to 128 s.
 constexpr int kMaxBackoffCount = 3;
-/// After a leave, the queues drain and the device's capacity is measured anew within this time.
-constexpr Duration kUnloadingTime = 2s;
 /// Reads move to the other copy, so a server can keep this many times its share of the groups. That
 /// holds while up to half of the requests are writes.
 constexpr double kGroupsPerSpeed = 1.5;

@@ -20,10 +20,10 @@ from local_pool import (
     start_write,
 )
 
-CHUNK_BYTES, FILLER_BYTES, WRITE_TIMEOUT_SECONDS = 256 << 10, 256 * MIB, 30
+SECTOR_BYTES, CHUNK_BYTES, FILLER_BYTES, WRITE_TIMEOUT_SECONDS = 512, 256 << 10, 256 * MIB, 30
 ACTION_WEIGHTS = dict(trim_disk=3, create_snapshot=4, delete_snapshot=3, roll_back_disk=3)
 ACTION_WEIGHTS |= dict(grow_disk=1, recover_disk=1, restart_server=2, restart_pool=1)
-ACTION_WEIGHTS |= dict(trim_without_manager=1, restore_metadata=1)
+ACTION_WEIGHTS |= dict(trim_without_manager=1, restore_metadata=1, scatter_sectors=2)
 
 
 class Violation(Exception):
@@ -80,13 +80,16 @@ class Model:
             raise Violation("the disk differs from its last acknowledged contents")
         self.contents = self.rng.randbytes(len(self.contents))
         for offset in range(0, len(self.contents), CHUNK_BYTES):
-            cookie = start_write(self.handle, self.contents[offset : offset + CHUNK_BYTES], offset)
-            poll_requests(self.handle, WRITE_TIMEOUT_SECONDS)
-            try:
-                if not self.handle.aio_command_completed(cookie):
-                    raise Violation(f"the write at {offset} took over {WRITE_TIMEOUT_SECONDS} s")
-            except nbd.Error as error:
-                raise Violation(f"the write at {offset} got {error.errno}") from None
+            self.write_range(self.contents[offset : offset + CHUNK_BYTES], offset)
+
+    def write_range(self, data: bytes, offset: int) -> None:
+        cookie = start_write(self.handle, data, offset)
+        poll_requests(self.handle, WRITE_TIMEOUT_SECONDS)
+        try:
+            if not self.handle.aio_command_completed(cookie):
+                raise Violation(f"the write at {offset} took over {WRITE_TIMEOUT_SECONDS} s")
+        except nbd.Error as error:
+            raise Violation(f"the write at {offset} got {error.errno}") from None
 
     def trim_disk(self) -> None:
         self.handle.trim(len(self.contents), 0)
@@ -133,6 +136,19 @@ class Model:
         self.check_disk()
         self.pool.control("start", server)
         self.pool.wait_until_ready(timeout=140)
+
+    def scatter_sectors(self) -> None:
+        """Each write or trim of one sector splits an extent."""
+        self.fill_pool()
+        contents = bytearray(self.contents)
+        for offset in range(0, len(contents), 2 * SECTOR_BYTES):
+            if self.rng.random() < 0.5:
+                self.handle.trim(SECTOR_BYTES, offset)
+                contents[offset : offset + SECTOR_BYTES] = bytes(SECTOR_BYTES)
+            else:
+                contents[offset : offset + SECTOR_BYTES] = data = self.rng.randbytes(SECTOR_BYTES)
+                self.write_range(data, offset)
+        self.contents = bytes(contents)
 
     def restart_pool(self) -> None:
         self.trim_disk()

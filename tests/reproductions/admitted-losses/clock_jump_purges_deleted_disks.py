@@ -7,9 +7,9 @@ hours ahead for 2 s, a few seconds after three disks were deleted.
 --control sets it 1 hour ahead.
 """
 
-import glob
 import time
 
+from fake_clock import FAKETIME_PRELOAD
 from local_pool import LocalPool, connect_nbd, create_block, run_script
 
 DISK_NAMES = ["a", "b", "c"]
@@ -24,14 +24,13 @@ def main(is_control):
             offset_path.with_suffix(".new").replace(offset_path)
 
         set_clock_offset("+0")
-        library = glob.glob("/usr/lib*/**/faketime/libfaketimeMT.so.1")[0]
         pool.control("stop", "manager-0")
         pool.control(
             "start",
             "manager-0",
             prefix=[
                 "env",
-                f"LD_PRELOAD={library}",
+                f"LD_PRELOAD={FAKETIME_PRELOAD}",
                 f"FAKETIME_TIMESTAMP_FILE={offset_path}",
                 "FAKETIME_NO_CACHE=1",
                 "FAKETIME_DONT_FAKE_MONOTONIC=1",

@@ -9,12 +9,12 @@ network namespaces.
 --control lets the clock run during the pause.
 """
 
-import glob
 import pathlib
 import signal
 import sys
 import time
 
+from fake_clock import FAKETIME_PRELOAD
 from local_pool import STRIPE_BYTES, create_block, read_labels
 from namespace_cluster import Cluster, connect_nbd, run_isolated
 
@@ -37,7 +37,7 @@ def main(directory):
         "server-0",
         [
             "env",
-            f"LD_PRELOAD={glob.glob('/usr/lib*/**/faketime/libfaketimeMT.so.1')[0]}",
+            f"LD_PRELOAD={FAKETIME_PRELOAD}",
             "FAKETIME_NO_CACHE=1",
             f"FAKETIME_TIMESTAMP_FILE={offset_path}",
             "FAKETIME_DONT_FAKE_MONOTONIC=0",

@@ -15,6 +15,7 @@ import os
 import signal
 import time
 
+from fake_clock import FAKETIME_PRELOAD
 from local_pool import LocalPool, SetupError, get_option, reconnect_nbd, run_script
 from request_probe import run_requests
 
@@ -35,7 +36,7 @@ def main(is_control):
                 pool,
                 [
                     "env",
-                    "LD_PRELOAD=/usr/$LIB/faketime/libfaketime.so.1",
+                    f"LD_PRELOAD={FAKETIME_PRELOAD}",
                     "FAKETIME=+1h",
                     "DONT_FAKE_MONOTONIC=1",
                 ],

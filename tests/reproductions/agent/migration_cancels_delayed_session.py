@@ -11,11 +11,11 @@ corrected.
 --control: the same restart and reads without the fault.
 """
 
-import glob
 import threading
 import time
 
 from agent_pool import Cluster, NbdClient, connect_with_retries, run_main
+from fake_clock import FAKETIME_PRELOAD
 
 MAX_STALL_SECONDS = 10
 READ_TIMEOUT_SECONDS = 45
@@ -30,7 +30,7 @@ def restart_with_clock_offset(cluster, host, offset_file):
     cluster.control("stop", host)
     environment = cluster.environment
     cluster.environment = environment | {
-        "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+        "LD_PRELOAD": FAKETIME_PRELOAD,
         "FAKETIME_TIMESTAMP_FILE": str(offset_file),
         "FAKETIME_CACHE_DURATION": "1",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",

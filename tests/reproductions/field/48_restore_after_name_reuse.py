@@ -15,9 +15,9 @@ import os
 import re
 import subprocess
 import time
-from pathlib import Path
 
 import nbd
+from fake_clock import FAKETIME_PRELOAD
 from guest_harness import MIB, kill_process, log_message, run_scenario, wait_until
 
 BLOCKS, OLD_VERSION, NEW_VERSION = "/dev/vda 0 4096 64 8192 8", "0x01d", "0x2e3"
@@ -49,7 +49,7 @@ def run_retention_test(environment, is_control):
     cluster.restore_metadata(backup_path)
     cluster.control_nodes("stop", "manager-0")
     clock = {
-        "LD_PRELOAD": str(next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))),
+        "LD_PRELOAD": FAKETIME_PRELOAD,
         "FAKETIME": "+25h",
         "FAKETIME_DONT_FAKE_MONOTONIC": "1",
     }

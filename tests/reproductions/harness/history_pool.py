@@ -1,7 +1,6 @@
 """A local flowdisk cluster in a private network namespace, with one group id per node for packet
 filters."""
 import contextlib
-import glob
 import json
 import os
 import signal
@@ -12,6 +11,8 @@ import threading
 import time
 import tomllib
 from typing import Iterator
+
+from fake_clock import FAKETIME_PRELOAD
 
 
 class SetupError(Exception):
@@ -74,7 +75,7 @@ class LocalPool:
             if not os.path.exists(path):
                 self.set_clock_offset(node, 0)
             environment.update(
-                LD_PRELOAD=glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+                LD_PRELOAD=FAKETIME_PRELOAD,
                 FAKETIME_TIMESTAMP_FILE=path,
                 FAKETIME_CACHE_DURATION="1",
                 FAKETIME_DONT_FAKE_MONOTONIC="1",

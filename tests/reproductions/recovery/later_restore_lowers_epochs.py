@@ -15,6 +15,7 @@ import time
 
 import nbd
 
+from fake_clock import FAKETIME_PRELOAD
 from local_pool import MIB, LocalPool, connect_nbd, create_block, poll_until, read_label, run_script
 from restore_steps import back_up_metadata, restore_metadata
 
@@ -29,7 +30,8 @@ def main(is_control):
         for name in ("stopped", "running", "unused"):
             pool.run("disk", "create", name, "--size", "8M")
         backup_path = back_up_metadata(pool, "a.json")
-        prefix = ["env", "FAKETIME_DONT_FAKE_MONOTONIC=1", "faketime", "-f", "+1h"]
+        prefix = ["env", f"LD_PRELOAD={FAKETIME_PRELOAD}", "FAKETIME=+1h"]
+        prefix.append("FAKETIME_DONT_FAKE_MONOTONIC=1")
         restore_metadata(pool, backup_path, prefix if has_wrong_clock and not is_control else ())
         pool.wait_until_ready()
         if not has_wrong_clock:

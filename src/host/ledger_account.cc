@@ -127,6 +127,7 @@ bool LedgerAccount::update_members() {
   if (group.epoch() != state_.group_epoch) {
     state_.group_epoch = group.epoch();
     state_.members.clear();
+    state_.history.reset();
     for (const pb::Member& member : group.members()) {
       state_.members.try_emplace(member.server());
       state_.primary = select_ledger_primary(group).server();
@@ -175,6 +176,9 @@ void LedgerAccount::send_draw() {
   *draw.mutable_min_request() = encode_tokens(min_request);
   *draw.mutable_max_request() = encode_tokens(max_request);
   draw.set_request_id(request_id_);
+  if (auto history = std::exchange(state_.history, std::nullopt)) {
+    *draw.mutable_history() = std::move(*history);
+  }
   const bool is_unconfirmed = state_.expiry - kAccountLease < now - 2 * kRenewalInterval;
   for (const auto& [server, confirmation] : state_.members) {
     link_.send_draw(server, draw);
@@ -196,6 +200,12 @@ void LedgerAccount::handle_receipt(ServerId server, const pb::LedgerReceipt& rec
   if (loop_.now() >= state_.expiry || receipt.group_epoch() != state_.group_epoch ||
       member == state_.members.end() || send_time > state_.draw_time) {
     return;
+  }
+  if (server == state_.primary && receipt.has_history()) {
+    state_.history = receipt.history();
+    if (std::exchange(state_.history_epoch, state_.group_epoch) != state_.group_epoch) {
+      schedule_draw(0ms);
+    }
   }
   const RequestCost granted = decode_tokens(receipt.granted());
   member->second = {std::max(member->second.send_time, send_time),

@@ -56,6 +56,9 @@ class LedgerAccount {
     Time expiry = Time::min();
     Epoch group_epoch = 0;
     ServerId primary = 0;
+    /// The primary's latest in `group_epoch`, until the next draw.
+    std::optional<pb::LedgerHistory> history;
+    Epoch history_epoch = 0;
     std::map<ServerId, Confirmation> members;
     RequestCost granted;
     /// The part of `granted` that every member has recorded.

@@ -13,6 +13,8 @@ constexpr double kMinUsableFraction = 0.2;
 /// Large requests in a row each wait a window for room, so the others would stall for longer than
 /// P3 allows.
 constexpr Duration kBypassDelay = 1s;
+constexpr Duration kHistoryStep = 100ms;
+constexpr int kMaxHistoryChargeCount = 128;
 constexpr double kRoundingTolerance = 1e-11;
 
 Duration convert_to_duration(double fraction) {
@@ -43,6 +45,12 @@ void LimitLedger::apply_draw(const pb::LedgerDraw& draw, bool is_primary, Time n
   Account& account = entry->second;
   if (!is_new && draw.send_time_ns() <= account.send_time_ns) {
     return;
+  }
+  if (std::exchange(group_epoch_, draw.group_epoch()) != draw.group_epoch()) {
+    // A grant under the earlier epoch would be unknown to a new member.
+    while (!queue_.empty()) {
+      dequeue_request(queue_.begin()->second);
+    }
   }
   if (draw.revision() >= revision_) {
     revision_ = draw.revision();
@@ -126,8 +134,8 @@ std::vector<LimitLedger::AccountId> LimitLedger::grant_requests(Time now) {
   next_grant_time_.reset();
   std::vector<AccountId> changed_ids;
   while (!queue_.empty()) {
-    if (pacing_time_ > now) {
-      next_grant_time_ = pacing_time_;
+    if (const Time start_time = std::max(pacing_time_, unknown_end_time_); start_time > now) {
+      next_grant_time_ = start_time;
       break;
     }
     const AccountId id = queue_.begin()->second;
@@ -254,15 +262,61 @@ void LimitLedger::record_service(AccountId id, double fraction, Time now) {
 }
 
 void LimitLedger::append_charge(WindowFraction fraction, Time now) {
+  insert_charge(fraction, std::chrono::ceil<std::chrono::milliseconds>(now + kChargeLifetime));
+}
+
+void LimitLedger::insert_charge(WindowFraction fraction, Time expiry) {
   if (fraction.get_larger() == 0) {
     return;
   }
-  const Time expiry = std::chrono::ceil<std::chrono::milliseconds>(now + kChargeLifetime);
-  if (charges_.empty() || charges_.back().expiry != expiry) {
-    charges_.push_back({.expiry = expiry});
+  auto charge = std::ranges::lower_bound(charges_, expiry, {}, &Charge::expiry);
+  if (charge == charges_.end() || charge->expiry != expiry) {
+    charge = charges_.insert(charge, {.expiry = expiry});
   }
-  charges_.back().fraction = charges_.back().fraction + fraction;
+  charge->fraction = charge->fraction + fraction;
   charged_fraction_ = charged_fraction_ + fraction;
+}
+
+void LimitLedger::reset_history(Time end_time) {
+  unknown_end_time_ = end_time;
+  has_adopted_history_ = false;
+  // Those of an earlier membership would count twice.
+  charges_.clear();
+  charged_fraction_ = {};
+}
+
+pb::LedgerHistory LimitLedger::make_history(Time now) const {
+  pb::LedgerHistory history;
+  const auto add_charge = [&](WindowFraction fraction, Duration lifetime) {
+    const auto lifetime_ms =
+        static_cast<uint32_t>((lifetime / kHistoryStep + 1) * kHistoryStep / 1ms);
+    if (history.charges().empty() || history.charges().rbegin()->lifetime_ms() != lifetime_ms) {
+      history.add_charges()->set_lifetime_ms(lifetime_ms);
+    }
+    pb::LedgerHistory::Charge& charge = *history.mutable_charges()->rbegin();
+    charge.set_units(charge.units() + fraction.units);
+    charge.set_bytes(charge.bytes() + fraction.bytes);
+  };
+  for (const Charge& charge : charges_) {
+    add_charge(charge.fraction, std::max(charge.expiry, now) - now);
+  }
+  add_charge(get_fraction(held_), kAccountLifetime + kChargeLifetime);
+  history.set_unknown_ms(
+      std::chrono::ceil<std::chrono::milliseconds>(std::max(unknown_end_time_, now) - now).count());
+  return history;
+}
+
+void LimitLedger::adopt_history(const pb::LedgerHistory& history, Time now) {
+  if (unknown_end_time_ <= now || history.charges_size() > kMaxHistoryChargeCount ||
+      std::exchange(has_adopted_history_, true)) {
+    return;
+  }
+  const auto clamp_part = [](double part) { return part > 0 ? std::min(part, 1.0) : 0; };
+  for (const pb::LedgerHistory::Charge& charge : history.charges()) {
+    insert_charge({clamp_part(charge.units()), clamp_part(charge.bytes())},
+                  now + std::min<Duration>(charge.lifetime_ms() * 1ms, 2 * kChargeLifetime));
+  }
+  unknown_end_time_ = std::min(unknown_end_time_, now + history.unknown_ms() * 1ms);
 }
 
 void LimitLedger::expire_charges(Time now) {

@@ -28,6 +28,13 @@ class LimitLedger {
   /// Removes and returns the accounts without a recent draw, whose tokens then count as used.
   std::vector<AccountId> expire_accounts(Time now);
 
+  /// Declares that tokens from before this call may be in the window until `end_time`. No grant
+  /// precedes that time, unless `adopt_history` shortens it.
+  void reset_history(Time end_time);
+  pb::LedgerHistory make_history(Time now) const;
+  /// `history` was made after this ledger's server joined the group.
+  void adopt_history(const pb::LedgerHistory& history, Time now);
+
   /// `id` must exist.
   pb::LedgerReceipt make_receipt(AccountId id) const;
   bool is_empty() const { return accounts_.empty() && charges_.empty(); }
@@ -95,10 +102,14 @@ class LimitLedger {
   /// Advances the pacing and the virtual time, and removes the request of `id` from the queue.
   void record_service(AccountId id, double fraction, Time now);
   void append_charge(WindowFraction fraction, Time now);
+  void insert_charge(WindowFraction fraction, Time expiry);
   void expire_charges(Time now);
 
   RequestCost rates_;
   uint64_t revision_ = 0;
+  Epoch group_epoch_ = 0;
+  Time unknown_end_time_ = Time::min();
+  bool has_adopted_history_ = false;
   std::map<AccountId, Account> accounts_;
   /// The sums of `Account::get_held` and of `Account::stale`.
   RequestCost held_;

@@ -204,6 +204,34 @@ TEST_P(PrimaryFault, KeepsTheLimitAndStallsBriefly) {
   pool.expect_limit();
 }
 
+/// The parameter tells whether the whole pool restarts first, so that no member knows the window.
+class RestartsInTurn : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(LimitLedger, RestartsInTurn, testing::Bool());
+
+TEST_P(RestartsInTurn, PassTheWindowOn) {
+  LedgerPool pool(500, 2);
+  crash_managers(pool);
+  pool.get_disk(0).start_workload(kSectorReads);
+  pool.run_for(2s);
+  const double start = pool.get_seconds();
+  for (ServerNode* server : GetParam() ? pool.get_servers() : std::vector<ServerNode*>()) {
+    server->restart();
+  }
+  for (int round = 0; round < 12; ++round) {
+    pool.run_for(1s);
+    ASSERT_TRUE(pool.wait_until_replicated());
+    ServerNode& primary = pool.get_primary();
+    primary.terminate();
+    ASSERT_TRUE(pool.wait_until([&] { return !primary.is_running(); }));
+    primary.start();
+  }
+  const double stall = LedgerPool::measure_stall(pool.get_disk(0), {start, pool.get_seconds()});
+  RecordProperty("stall", std::to_string(stall));
+  EXPECT_LT(stall, GetParam() ? 8 : 1);
+  pool.expect_limit();
+}
+
 class RandomLedgerFaults : public testing::TestWithParam<uint64_t> {};
 
 INSTANTIATE_TEST_SUITE_P(LimitLedger, RandomLedgerFaults, testing::Range<uint64_t>(1, 5));

@@ -7,6 +7,7 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kExpiryInterval = 100ms;
+constexpr Duration kHistoryLifetime = kAccountLifetime + kLedgerWindow;
 constexpr size_t kMaxTokenBytes = 32;
 
 }  // namespace
@@ -21,11 +22,20 @@ void LedgerService::handle_map() {
 }
 
 void LedgerService::update_complete_epoch() {
-  const Time end_time = loop_.now() - kAccountLifetime - kLedgerWindow;
+  const Time end_time = loop_.now() - kHistoryLifetime;
   for (; !recent_maps_.empty() && recent_maps_.front().first <= end_time;
        recent_maps_.pop_front()) {
     complete_epoch_ = recent_maps_.front().second;
   }
+}
+
+Time LedgerService::get_unknown_end_time(Epoch join_epoch) const {
+  if (join_epoch <= complete_epoch_) {
+    return Time::min();
+  }
+  const auto map = std::ranges::find_if(
+      recent_maps_, [join_epoch](const auto& entry) { return entry.second >= join_epoch; });
+  return (map != recent_maps_.end() ? map->first : loop_.now()) + kHistoryLifetime;
 }
 
 void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& connection,
@@ -45,12 +55,21 @@ void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& conne
     }
     policy->owners.at(draw.account()).connection = connection;
     const bool is_primary = select_ledger_primary(group).server() == own_member->server();
-    const bool is_waiting = is_primary && get_process_join_epoch(*own_member) > complete_epoch_;
-    policy->ledger.apply_draw(draw, is_primary && !is_waiting, loop_.now());
+    LimitLedger& ledger = policy->ledger;
+    if (const Epoch join_epoch = get_process_join_epoch(*own_member);
+        std::exchange(policy->join_epoch, join_epoch) != join_epoch) {
+      ledger.reset_history(get_unknown_end_time(join_epoch));
+    }
+    if (!is_primary && draw.has_history()) {
+      ledger.adopt_history(draw.history(), loop_.now());
+    }
+    ledger.apply_draw(draw, is_primary, loop_.now());
     grant_requests(*policy, draw.account());
-    // A receipt would extend the lease of tokens that a predecessor granted.
-    if (!is_waiting) {
-      *answer.add_receipts() = policy->ledger.make_receipt(draw.account());
+    pb::LedgerReceipt& receipt = *answer.add_receipts() = ledger.make_receipt(draw.account());
+    if (is_primary && std::ranges::any_of(group.members(), [this](const pb::Member& member) {
+          return get_process_join_epoch(member) > complete_epoch_;
+        })) {
+      *receipt.mutable_history() = ledger.make_history(loop_.now());
     }
   }
   send_receipts(*connection, std::move(answer));

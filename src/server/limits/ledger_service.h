@@ -1,6 +1,6 @@
 // Keeps the ledgers of the aggregated policies whose groups this server is a member of. The state
 // is volatile: a host uses a token only after every member has recorded it, so a member that stays
-// in the group knows the whole window.
+// in the group knows the whole window. A new member gets it from the primary, through a host.
 #pragma once
 
 #include <deque>
@@ -35,9 +35,13 @@ class LedgerService {
     LimitLedger ledger;
     std::map<LimitLedger::AccountId, Owner> owners;
     std::optional<Timer> grant_timer;
+    /// `get_process_join_epoch` of the membership that the ledger's history belongs to.
+    Epoch join_epoch = 0;
   };
 
   void update_complete_epoch();
+  /// Returns until when the window may have tokens from before a join in `join_epoch`.
+  Time get_unknown_end_time(Epoch join_epoch) const;
   /// Returns null if `draw` would open an account beyond the bounds.
   Policy* open_account(const pb::LedgerDraw& draw, const std::string& host_name);
   /// Sends the receipts of the grants, except that of `answered_id`.

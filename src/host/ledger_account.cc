@@ -62,6 +62,7 @@ bool LedgerAccount::admit_reply(RequestCost cost) {
     if (!is_waiting) {
       waiting_cost_ = cost;
       ++request_id_;
+      wait_start_time_ = loop_.now();
       schedule_draw(covers_cost(get_balance(state_.granted), cost) ? kRetryInterval : 0ms);
     }
     return false;
@@ -176,6 +177,7 @@ void LedgerAccount::send_draw() {
   *draw.mutable_min_request() = encode_tokens(min_request);
   *draw.mutable_max_request() = encode_tokens(max_request);
   draw.set_request_id(request_id_);
+  draw.set_wait_ms(is_blocked ? (now - wait_start_time_) / 1ms : 0);
   if (auto history = std::exchange(state_.history, std::nullopt)) {
     *draw.mutable_history() = std::move(*history);
   }

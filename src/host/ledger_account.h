@@ -96,6 +96,7 @@ class LedgerAccount {
   /// The cost of the reply that waits, and its `pb::LedgerDraw::request_id`.
   std::optional<RequestCost> waiting_cost_;
   uint64_t request_id_ = 0;
+  Time wait_start_time_;
   Time dispatch_pacing_time_ = Time::min();
   bool is_dispatch_refused_ = false;
   /// Of the latest dispatch or reply.

@@ -67,11 +67,13 @@ void LimitLedger::apply_draw(const pb::LedgerDraw& draw, bool is_primary, Time n
   account.expiry = now + kAccountLifetime;
   update_totals(account, draw, now);
 
-  Request request{.id = draw.request_id(),
-                  .minimum = decode_tokens(draw.min_request()),
-                  .maximum = decode_tokens(draw.max_request()),
-                  .arrival_time = now,
-                  .start_tag = std::max(virtual_time_, account.service_tag)};
+  const Duration wait = draw.wait_ms() * 1ms;
+  Request request{
+      .id = draw.request_id(),
+      .minimum = decode_tokens(draw.min_request()),
+      .maximum = decode_tokens(draw.max_request()),
+      .arrival_time = now - wait,
+      .start_tag = std::max(virtual_time_ - convert_to_fraction(wait), account.service_tag)};
   if (account.request) {
     request.start_tag = account.request->start_tag;
     request.arrival_time = account.request->id == request.id ? account.request->arrival_time : now;

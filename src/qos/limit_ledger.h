@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <limits>
 #include <map>
 #include <optional>
 #include <set>
@@ -64,7 +65,7 @@ class LimitLedger {
     std::optional<Request> request;
     uint64_t paid_request_id = 0;
     /// The virtual time up to which the account has been served.
-    double service_tag = 0;
+    double service_tag = std::numeric_limits<double>::lowest();
 
     RequestCost get_held() const { return subtract_saturating(granted, released + charged); }
   };

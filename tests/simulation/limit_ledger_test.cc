@@ -105,6 +105,28 @@ TEST(LimitLedger, HoldsWithLargeRequestsOfManyDisks) {
   pool.expect_limit();
 }
 
+TEST(LimitLedger, RequestsKeepTheirOrderWhenTheAccountsExpire) {
+  LedgerPool pool(200, 20);
+  crash_managers(pool);
+  pool.start_all_disks({.queue_depth = 1, .write_share = 0, .sizes = {{kMiB}}});
+  const double start = pool.get_seconds();
+  for (int round = 0; round < 5; ++round) {
+    pool.run_for(10s);
+    for (const bool is_paused : {true, false}) {
+      for (ServerNode* server : pool.get_servers()) {
+        server->set_paused(is_paused);
+      }
+      pool.run_for(1500ms);
+    }
+  }
+  // A request costs 12.9 s of an even share, and a stall may add 10 s.
+  for (const auto& disk : pool.get_disks()) {
+    EXPECT_LT(LedgerPool::measure_stall(*disk, {start, pool.get_seconds()}), 23)
+        << disk->get_name();
+  }
+  pool.expect_limit();
+}
+
 /// The parameter is the limit. A request of 32 MiB costs 82% of a window at the first, and two
 /// windows at the second.
 class LargestRequests : public testing::TestWithParam<uint64_t> {};

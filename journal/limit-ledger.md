@@ -24,10 +24,17 @@ These were compared on paper. Only the last was built.
 | **The members of a placement group: one grants, and all record** | A host uses a token only after every member has recorded it, under the group's epoch. The member that stays knows the whole window, and continues at once. No server needs a lease. |
 
 The member that has been in the group longest grants. A restart counts as a new join, which needed `Member.restart_epoch`: without it, a restart of all servers
-exceeded 1,292 windows in `PrimaryFault`. A member of less than 6.1 s waits. It counts from its own adoption of the map, so it waits too little if the previous members learned of that
-map much later, and then both failed within a window. That was not closed.
+exceeded 1,292 windows in `PrimaryFault`. A member that does not know the window waits until 6.1 s after its join. It counts from its own adoption of the map, so it waits too little if the previous members
+learned of that map much later, and then both failed (LIMIT-20, open).
 
 The host carries the grant to the other members in its next message. That costs a second round trip, but no protocol between servers.
+
+### Two faults of the first version
+
+| Find | Cause | Fix | After |
+| --- | --- | --- | --- |
+| FAIL-30, by an independent test (model-labelled): restarts in turn stalled a policy for 28 to 30 s | I had assumed that a member stays for 6 s. Each primary left before its wait had ended, and its successor began another. | While a member is that new, the primary's receipts carry its window in steps of 100 ms, and what is left of its own wait. Hosts relay them. | `RestartsInTurn`: 0.1 s, and 6.6 s after a restart of the whole pool |
+| LIMIT-12's script: a read every 26.7 s instead of 23 s | A pause of the servers ended the accounts, and every request went to the end of the queue. | A draw carries its request's wait, which backdates the start tag. | `RequestsKeepTheirOrder*`: under 23 s, from over 38 s |
 
 ## What a token counts
 

@@ -1,0 +1,29 @@
+# Zipf writers beside slow devices, on idle cores
+
+## Problem
+
+The goal is 100% of the windows from 10 s after a device slows down, with Zipf writers at depth 16 that reserve 88% of the remaining capacity. It had run only in the simulator and on overloaded cores.
+
+## Method
+
+`flowdisk-load run scenarios/qos/NAME.toml --set seed=N` with the seeds 7,101 to 7,103, on an otherwise idle virtual machine with 32 cores. The six scenarios ran side by side: the last on 12 cores, and the others on 4 each.
+Release 004b6fa alternated with 3b422945, which has [leaves](slow-server-leaves.md). Every run has its own random placement of the disks.
+
+| Scenario | Windows met, %: 3b422945 | 004b6fa | Utilization, %: 3b422945 | 004b6fa |
+| --- | --- | --- | --- | --- |
+| `zipf-slow-20` | 60, 81, 58 | 84, 62, 100 | 90, 93, 90 | 92, 90, 95 |
+| `zipf-slow-42` | 100, 100, 97 | 79, 100, 100 | 94, 94, 93 | 90, 93, 93 |
+| `zipf-slow-60` | 96, 100, 100 | 0, 96, 0 | 91, 93, 93 | 68, 96, 74 |
+| `zipf-two-slow` | 100, 71, 100 | 0, 0, 0 | 91, 86, 91 | 50, 45, 47 |
+| `zipf-recovery` | 35, 40, 43 | 48, 55, 70 | 83, 85, 83 | 89, 90, 90 |
+| `saturated-coordinator` | 100 each; worst p99 5.2, 4.8, 5.3 ms | 100 each; 5.5, 4.2, 4.4 ms | | |
+
+Every miss had an event, no sector was lost, and the longest stall was 6.1 s, against 6.6 s. 88abd4d was not run; its p99 behind a coordinator was 25 to 44 ms on a busy machine.
+
+## Findings
+
+- **The goal is missed:** 6 of the 12 runs with slow devices met every window, against 3 of 12 before. Each run had an eviction.
+- **The remaining misses look like skew (QOS-9).** They are steady to the end of the run, and of a few disks, and 004b6fa has them too where it evicts. No run without the fault or with uniform offsets was made, so this is inferred.
+  At 20% the new release is worse in these three runs, which the placements may explain, or the load of a leave on few substitutes.
+- **The recovery was a regression.** Returning servers made a third copy of a third of the groups for their whole catch-up. That was fixed afterwards, and checked in the simulator only.
+- Stripes of 16 KiB and moves by load, the two remedies for skew, were not measured here.

@@ -48,6 +48,7 @@ With slightly faster CPUs, the first two rows met 99.1 and 100%, at 38,000 and 4
 | `slow-server/cpu/s20` met 76.5%. | A trial followed the probation at once. A saturated CPU could not carry a quarter. | The long delay stays where the probes prove nothing. |
 | `slow-server/network/s40` met 83.6%. | One failed step halved the pool's rate for 2 s, which a pool at 89% needs over 5 s to make up. Its probes had looked like its peers', whose links were saturated too. | **A trial is not free,** so a step needs evidence: a latency near the peers', and for a link a fast round trip. `cpu/s40` met 98.3% for the same reason, so a saturated CPU must have the idle time for the step. |
 | `SlowTenthOfThePool/SaturatedLoops` left after 9 to 22 s. | Probes took 240 ms, but the servers still carried about 80% of their peers' units, which was the threshold. | With late timers, no more work than the peers' suffices. |
+| A device at 40% went from half of its groups to none. | With fewer groups its throughput is below its capacity, and was taken for its speed. | On trial it gives up one quarter, unless it pauses or has collapsed. |
 | A device at 20% met 96.9% with a quarter. | Few groups are uneven, so it stayed saturated just below the threshold of lateness. | Under a quarter of the speed, a server leaves all groups. |
 
 The first choice of groups was a range of indexes. A disk's hot range then had the slow server as often as before, or never.

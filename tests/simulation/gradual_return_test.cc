@@ -43,6 +43,31 @@ TEST(SlowUnderLoad, SecondLeaveLastsTwentySeconds) {
   EXPECT_GE(to_seconds(leave_time), 20);
 }
 
+// Three servers could not all leave a pool of twelve.
+TEST(SlowUnderLoad, ThreeDevicesAtFortyPercentEachKeepAPartOfTheirGroups) {
+  constexpr uint32_t kServerCount = 12;
+  constexpr uint64_t kReservation = 300;
+  constexpr std::array<ServerId, 3> kSlowServers{1, 5, 9};
+  SimCluster cluster({.server_count = kServerCount,
+                      .layout = {.group_count = 16 * kServerCount},
+                      .server = {.device_model = DeviceModelConfig{.units_per_second = 400}}});
+  for (size_t index = 0; index < 6; ++index) {
+    cluster.add_disk({.host = index % 2, .size_bytes = 48 * kMiB, .reservation = kReservation})
+        .start_workload({.queue_depth = 64, .write_share = 0.7, .sizes = {{kSectorBytes}}});
+  }
+  cluster.run_for(2s);
+  for (const ServerId server : kSlowServers) {
+    cluster.get_server(server).get_role().set_model_speed(0.4);
+  }
+  cluster.record_failover("three devices slow down");
+  cluster.run_for(20s);
+  for (const ServerId server : kSlowServers) {
+    const pb::ServerEntry& entry = cluster.get_map().servers(static_cast<int>(server));
+    EXPECT_TRUE(is_on_trial(entry)) << server;
+  }
+  EXPECT_THAT(cluster.finish_and_list_violations(), testing::IsEmpty());
+}
+
 /// Ten servers. One loses half of its time while it serves over `max_quarters` of its groups.
 class GradualReturn : public testing::Test {
  protected:

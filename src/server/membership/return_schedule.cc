@@ -52,10 +52,13 @@ uint32_t ReturnSchedule::choose_fewer_quarters() const {
   if (served_quarters_ == 0 || (served_quarters_ == kAllQuarters && !speed_.is_leave_cheap())) {
     return 0;
   }
-  if (has_returned_ && served_quarters_ < kAllQuarters) {
-    return served_quarters_ - 1;  // It has just served these without slowness.
-  }
   const double speed = speed_.get_relative_speed();
+  // On trial, the throughput understates the speed. After a return, the previous groups are known
+  // to fit.
+  if (served_quarters_ < kAllQuarters &&
+      (has_returned_ || (speed > 0 && !speed_.has_device_collapsed()))) {
+    return served_quarters_ - 1;
+  }
   return speed < kMinServingSpeed
              ? 0
              : std::min<double>(served_quarters_ - 1, kAllQuarters * kGroupsPerSpeed * speed);

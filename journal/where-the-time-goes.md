@@ -156,3 +156,54 @@ The servers said so at their start, and guests got `ENOSPC`.
 A slow server can now give up a part of its groups, a return copies only the fences that differ, and a small commit waits for one write. The quarter of the pool had too few servers to show what several leaves at once cost,
 and the main job's faults have never run together at full size. Two runs on 100 servers and 100 host machines answer that: one at the target's 1.2 million units/s, and one at 400,000,
 which is about what the slowest machines carry. Does every promise hold at the lower rate?
+
+## The table at 7697a3b1, with all faults
+
+The quarter of the pool had shown that 100 servers cannot carry the target, so these runs had 136, with 100 host machines and 14 coordinators of 4 cores. The reserved disks had a depth of 128, which is QEMU's default for a vhost-user queue. No machine was left out.
+The leader was killed at 22 s, 40 hosts lost their paths from about 31 to 58 s, a coordinator was killed at 40 s, and a server lost power at 48 s. Each column is one run.
+
+**The first column is not like the earlier tables.** It has their load, but 40 more servers and twice the depth, so the reservations are 63% of its devices' nominal rate. No older build ran on these machines, and so the gain is not attributed.
+
+| | The target's load | A third of it, on slower devices | Limit, for the target |
+| --- | --- | --- | --- |
+| devices; reserved share of them | 136 x 12,500; 63% | 136 x 3,000; 89% | |
+| device units/s in the storm | **1,160,000** (96.7% of the target) | 380,000 (93.5%) | 1,200,000: we are at 1.03 times the least time |
+| reservation windows met | **89.2%** | **84.3%** | 100% |
+| P1 to P4; longest stall | held; 7.5 s | held; 8.2 s | |
+| reserved disks' stall: paths; coordinator; power loss | 1.7; 1.4; 2.2 s | 0.95; 0.39; 0.78 s | |
+| runs of missed windows with an event | 351 of 351 | 99 of 99 | |
+| servers with a part of their groups; wholly out, at most | 7; 2 | 1; 0 | |
+| *Seconds until half, 90% and the last had finished* | | | |
+| servers are up and measured | 3.2, 3.2, 4.7 | 8.0, 8.0, 9.4 | the machines' own starts differ by seconds |
+| hosts are connected | 4.7, 4.7, 4.7 | 9.4, 9.4, 9.4 | |
+| a machine's 120 disks are attached | 12.7, 12.9, 13.0 | 10.2, 10.8, 10.9 | about 2 (computed above) |
+| a host has drained and read back | 4.2, 4.3, 5.5 | 6.1, 6.3, 7.1 | |
+| *Single requests, p50 and p99 in ms* | | | |
+| read; write, in the agent | 7.0, 78; 17, 149 | 5.7, 89; 13, 165 | 3; 4 |
+| mean write: in the host, the network, the server | 4.1, 12.4, 21.4 | 3.1, 8.7, 24.1 | |
+| a payment disk's client, from its schedule | 11, 11,600 | 10, 12,700 | |
+| *Cores of 8, from 22 to 33 s: flowdisk computes, flowdisk in the kernel, other, stolen, idle* | | | |
+| the most idle 90% of the servers | 0.47, 0.32, 1.97, 0.73, 4.47 | 0.28, 0.22, 1.36, 0.70, 5.43 | |
+| the other servers | 0.37, 0.29, 1.37, 3.26, 2.70 | 0.21, 0.21, 1.13, 3.62, 2.82 | |
+| the most idle 90% of the host machines | 0.68, 0.51, 1.28, 0.87, 4.16 | 0.27, 0.22, 0.80, 0.64, 5.91 | |
+| the other host machines | 0.56, 0.49, 0.70, 3.87, 1.96 | 0.28, 0.30, 0.68, 3.90, 2.62 | |
+| the servers' drives are busy; MB/s that a server sends | 82%; 39 | 79%; 13 | |
+
+**The lower rate did not hold P5 either.** These are the windows that end after 15 s, exempt ones included, by their host:
+
+| Host | Share of the windows | Met, at the target | Met, at a third |
+| --- | --- | --- | --- |
+| under 2 cores stolen: closed loops | 6 to 7% | **100%** | **100%** |
+| under 2 cores stolen: paced disks | 62 to 63% | 94.8% | 87.0% |
+| 2 to 3 cores stolen | 7 to 12% | 86.7% | 90.4% |
+| over 3 cores stolen | 9% | 46.9% | 44.0% |
+| redirected | 12 to 14% | 59.8% | 66.9% |
+
+- **A starved host misses at any rate.** Its agents and its load generator share what the hypervisor leaves.
+- **On quiet hosts, only paced disks miss, and a few of them for the whole run.** At a third of the rate, three disks on hosts with under 0.8 cores stolen stayed near 70% for 50 s, while most met every window.
+  Besides their pacing, they differ from the closed loops by their Zipf skew. The likely cause is a hot stripe on a slow server: three servers took 64 to 133 ms per write, and overlapping reads and writes wait for each other.
+  That is inferred, not isolated. Only one server gave up groups in that run, because the slow ones still carried their 3,000 units/s: a leave follows lost capacity, and this needs one for latency.
+- Two fifths of that run's events name `queue_depth`, and advise raising a depth of 128. That is not their true cause.
+- The 14 coordinators were as noisy as the other machines, and the redirected hosts were not examined further.
+
+**What stands in the way** is now latency on a few slow servers, for disks with hot blocks, and the hosts' own stolen time.

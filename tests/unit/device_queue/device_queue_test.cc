@@ -204,5 +204,33 @@ TEST_F(DeviceQueueTest, CompactsWhileDueWritesSaturateTheDevice) {
   EXPECT_LE(statistics.client_units + statistics.background_units, 40'000);
 }
 
+TEST_F(DeviceQueueTest, ASaturatedDeviceGetsNoMirrors) {
+  constexpr Duration kWriteLatency = 1ms;
+  device.get_options().write_latency = {kWriteLatency, kWriteLatency};
+  open_queue(10'000);
+  queue->permit_mirrors();
+  const auto run_jobs = [&](const JobTag& tag, int job_count) {
+    const Time start_time = process.now();
+    for (int index = 0; index < job_count; ++index) {
+      queue->submit(tag, std::make_unique<CallbackJob>(
+                             [&](Task on_done) { access_store(tag, std::move(on_done)); },
+                             [&] { --job_count; }));
+    }
+    EXPECT_TRUE(simulation.run_until([&] { return job_count == 0; }));
+    return process.now() - start_time;
+  };
+  const auto measure_write = [&] { return run_jobs({.flow = 1, .is_write = true}, 1); };
+  simulation.run_for(2s);
+  for (int count = 0; count < 10; ++count) {
+    measure_write();
+  }
+  EXPECT_LT(measure_write(), 2 * kWriteLatency);
+  device.get_options().read_latency = {200ms, 200ms};
+  run_jobs({.flow = 2, .deadline = process.now()}, 2000);
+  EXPECT_GE(measure_write(), 2 * kWriteLatency);
+  simulation.run_for(2s);
+  EXPECT_LT(measure_write(), 2 * kWriteLatency);
+}
+
 }  // namespace
 }  // namespace flowdisk

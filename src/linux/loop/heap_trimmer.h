@@ -5,14 +5,16 @@
 namespace flowdisk {
 
 /// Returns free heap memory to the kernel once it has stayed unused for several seconds. By itself,
-/// jemalloc does so only while the process allocates.
+/// the C library returns only what lies above the last allocated block.
 class HeapTrimmer {
  public:
   explicit HeapTrimmer(EventLoop& loop);
 
  private:
-  void trim_heap();
+  void check_heap();
 
+  /// Of the consecutive checks that found unused memory.
+  int excess_count_ = 0;
   Timer timer_;
 };
 

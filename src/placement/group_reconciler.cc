@@ -76,7 +76,11 @@ void remove_surplus_members(const pb::ClusterMap& map, GroupId index, pb::Group&
     }
   }
   remove_members(group, [&](const pb::Member& member) {
-    return !is_home_server(group, member.server()) && member.state() != pb::Member::COMPLETE;
+    // A move within one machine may end before the copy that replaces an absent home server.
+    const ServerId server = member.server();
+    return !is_home_server(group, server) && member.state() != pb::Member::COMPLETE &&
+           !(is_staying_member(map, group, server) &&
+             loses_machine(map, group, find_least_overlap(map, group, server)));
   });
   while (count_live_copies(map, group) > std::max(2, group.home_servers_size())) {
     const ServerId surplus = std::ranges::min(list_members(group), {}, [&](ServerId server) {

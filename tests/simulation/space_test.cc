@@ -292,7 +292,7 @@ TEST(Space, WithoutTheReserveOutdatedCopiesLeaveRoomForNewData) {
     cluster.run_for(10ms);
   }
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
-  expect_unless_open_bug("SPACE-35", failure_count, testing::Eq(0));
+  EXPECT_EQ(failure_count, 0);
 }
 
 TEST(Space, TwoServersReportThatTheyCannotRebuild) {
@@ -338,7 +338,7 @@ TEST(SlowSmallOverwrites, DoNotUseUpTheReserveOfAFullPool) {
   // The one error has ended `fill_disk`.
   EXPECT_EQ(count_errors(disk), 1);
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
-  expect_unless_open_bug("SPACE-8", has_completed, testing::IsTrue());
+  EXPECT_TRUE(has_completed);
 }
 
 /// The parameter keeps server-0 out for a minute or more, and then ends its fault.

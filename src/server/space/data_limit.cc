@@ -16,6 +16,11 @@ bool DataLimit::is_first_pool_version() const {
   return maps_.get_map().pool_version() < kSecondPoolVersion;
 }
 
+void DataLimit::set_needed_bytes(double needed_bytes) {
+  needed_bytes_ =
+      is_first_pool_version() ? 0 : needed_bytes - compute_outdated_bytes(store_.get_space_usage());
+}
+
 SpaceUsage DataLimit::get_committed_usage() {
   SpaceUsage usage = store_.get_space_usage();
   usage.used_bytes += reserved_.get_unwritten_bytes();
@@ -39,12 +44,27 @@ double DataLimit::compute_home_share(bool needs_full_copy) {
          static_cast<double>(reserved_.get_unwritten_home_bytes()) / usage.capacity_bytes;
 }
 
+uint64_t DataLimit::compute_outdated_bytes(const SpaceUsage& usage) {
+  const pb::ClusterMap& map = maps_.get_map();
+  uint64_t byte_count = 0;
+  for (int group = 0; group < map.groups_size(); ++group) {
+    if (const pb::Member* member = maps_.find_own_member(group);
+        (member == nullptr || !is_full_copy(*member)) &&
+        is_home_server(map.groups(group), maps_.get_own_id())) {
+      byte_count += estimate_outdated_bytes_(group);
+    }
+  }
+  // The catch-up may take a second quarter, and the writes in flight the rest.
+  return std::min(byte_count, (usage.max_used_bytes - usage.capacity_bytes) / 4);
+}
+
 double DataLimit::compute_headroom_bytes() {
   const SpaceUsage usage = store_.get_space_usage();
   const auto capacity_bytes = static_cast<double>(usage.capacity_bytes);
   const double home_share = compute_home_share(/*needs_full_copy=*/true);
   const double taken_bytes =
-      std::max<double>(usage.used_bytes, needed_bytes_) + reserved_.get_unwritten_bytes();
+      std::max<double>(usage.used_bytes - compute_outdated_bytes(usage), needed_bytes_) +
+      reserved_.get_unwritten_bytes();
   return std::min((share_ - home_share) * capacity_bytes, capacity_bytes - taken_bytes);
 }
 

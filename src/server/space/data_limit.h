@@ -24,8 +24,10 @@ class DataLimit {
   void set_share(double share) { share_ = has_rebuild_reserve() ? share : 1; }
   /// Sets the space that the groups will take once they are copied, apart from the unwritten
   /// reserved space. New data must not use it up.
-  void set_needed_bytes(double needed_bytes) {
-    needed_bytes_ = is_first_pool_version() ? 0 : needed_bytes;
+  void set_needed_bytes(double needed_bytes);
+  /// `estimate` returns the bytes that a catch-up will free in a group.
+  void set_outdated_bytes_source(Callback<uint64_t(GroupId)> estimate) {
+    estimate_outdated_bytes_ = std::move(estimate);
   }
   double get_share() const { return share_; }
   ReservedSpace& get_reserved_space() { return reserved_; }
@@ -46,12 +48,16 @@ class DataLimit {
  private:
   /// Release 0.1.0 had no limit, so its pools refuse no data before their first finalization.
   bool is_first_pool_version() const;
+  /// Returns the data that trims have freed during this server's absence, as far as the store's
+  /// reserve can take as much new data until the catch-up.
+  uint64_t compute_outdated_bytes(const SpaceUsage& usage);
 
   EventLoop& loop_;
   const BlockStore& store_;
   const MapReplica& maps_;
   const bool is_enabled_;
   ReservedSpace reserved_{store_, maps_};
+  Callback<uint64_t(GroupId)> estimate_outdated_bytes_;
   double share_ = 1;
   double needed_bytes_ = 0;
   bool was_reached_ = false;

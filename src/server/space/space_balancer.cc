@@ -52,6 +52,8 @@ void add_unreported_groups(const pb::ClusterMap& map, std::span<const double> gr
 SpaceBalancer::SpaceBalancer(const ServerContext& context, PeerMonitor& monitor,
                              SyncPlanner& planner)
     : context_(context), monitor_(monitor), planner_(planner) {
+  context_.data_limit.set_outdated_bytes_source(
+      std::bind_front(&SyncPlanner::estimate_outdated_bytes, &planner));
   update_data_limit();
   timer_.start_after(kReviewInterval);
 }

@@ -70,6 +70,13 @@ uint64_t SyncPlanner::estimate_missing_bytes(GroupId group) const {
   return source_bytes - std::min(source_bytes, context_.store.get_group_bytes(group));
 }
 
+uint64_t SyncPlanner::estimate_outdated_bytes(GroupId group) const {
+  const auto entry = entries_.find(group);
+  const uint64_t local_bytes = context_.store.get_group_bytes(group);
+  return local_bytes -
+         std::min(local_bytes, entry == entries_.end() ? 0 : entry->second.source_bytes);
+}
+
 bool SyncPlanner::will_exceed_data_limit() const {
   double missing_bytes = 0;
   for (const GroupId group : std::views::keys(entries_)) {

@@ -34,6 +34,9 @@ class SyncPlanner {
   /// Returns by how much the source's copy of `group` was larger than the local one is, or 0 while
   /// a leave defers the copy.
   uint64_t estimate_missing_bytes(GroupId group) const;
+  /// Returns by how much the local copy of `group` exceeds the source's, or all of it while that is
+  /// unknown.
+  uint64_t estimate_outdated_bytes(GroupId group) const;
   /// Permits the copies that wait because they would exceed the data limit. Call it when none of
   /// the present groups can move away.
   void approve_copies();

@@ -11,3 +11,8 @@
 - **Cost:** A store with tombstones visits a changed group's extents once, at most 1,024 per 10 ms. Deferred merges need an etcd quorum.
 - **Limit:** Watermarks are not stored. If the servers and a disk's session have all ended before the merge, it waits for that disk's next write or trim. The same 1% bounds such tombstones.
   That still breaks S1, so the bug stays open: `ScatteredTrims.TakeNoSpaceAfterARestartOfAllNodes` is an expected failure.
+
+## Not built: the fence as a watermark
+
+A raised fence ends the older sessions as surely as a newer watermark does, and it is stored. But a session raises it before it has replayed its log. A member that was rolled back could
+then merge tombstones across the write that it lacks, and the replay would take that write for overwritten. The gain would be 64 bytes per tombstone, within the 1%. This is reasoning, and was not tested.

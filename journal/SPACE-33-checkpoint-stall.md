@@ -27,3 +27,7 @@
   stayed deferred for over 400 steps. The log grew from 17 to 114 segments, and writes waited for compaction at each one.
 - **Fix:** A write that finds a spare segment ends the deferral (`resume_deferred_checkpoint`).
 - **Measured:** Seeds 0 to 2 miss no window. With seed 0, the longest stall fell from 2.34 to 0.27 s, and the reserved p99 from 306 to 8 ms.
+
+## Format 2
+
+Its checkpoint writes only the memtables, so it is never deferred. With the [index charged at the allocation](index-space-at-allocation.md), `AtCapacity/SlowCheckpointStallTest` holds in that format.

@@ -1,6 +1,6 @@
-# SPACE-8: small overwrites stall a full pool (open)
+# SPACE-8: small overwrites stall a full pool (open in format 1)
 
-Found by an independent test of the admitted stalls (model-labelled).
+Found by an independent test of the admitted stalls (model-labelled). Format 2 [charges the index at the allocation](index-space-at-allocation.md), which fixes it.
 
 - **Symptom and cause:** Overwrites of 512 B in a full pool stall all disks. Each extent costs 168 bytes, up to 33% of its data, and the reserve is 11%.
   The same holds for a server whose memory is its limit, which was listed as SPACE-18.

@@ -11,4 +11,5 @@ Found by an independent test of admitted stalls (model-labelled).
   QEMU sets it unless the request has `BDRV_REQ_MAY_UNMAP`, which `bdrv_co_pwrite_zeroes` clears without `discard=unmap`. So it is the default, and a server cannot tell who needs it.
 - **Rejected without a trial:** Writing zeros as data only over allocated sectors passes the script, but still provisions no hole, and costs by length (L6).
   Without write-zeroes, clients write all zeros as data. An extent that only reserves space would cost no I/O, but would fill thin pools as the attempt did.
+- **With [reserved space](reserved-space.md),** a disk is fully provisioned, and the script holds with `--reserve-space`.
 - **Test:** `tests/reproductions/admitted-stalls/no_hole_range_gets_enospc.py`, which is expected to fail.

@@ -2,33 +2,78 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster/cluster.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
 
-double get_status_number(SimCluster& cluster, const std::string& key) {
-  return cluster.call_api("GET", "/v1/status").body.at(key).get<double>();
+constexpr uint32_t kMachineCount = 16;
+constexpr uint32_t kMachineDriveCount = 12;
+constexpr uint64_t kDriveBytes = 7'680'000'000'000;
+constexpr double kRawBytes = double{kDriveBytes} * kMachineDriveCount * kMachineCount;
+
+/// The parameter is the number of servers on each machine.
+class SlowTargetPool : public testing::TestWithParam<uint32_t> {
+ protected:
+  static ClusterOptions create_options() {
+    const uint32_t server_count = kMachineCount * GetParam();
+    return {.server_count = server_count,
+            .servers_per_machine = GetParam(),
+            .layout = {.group_count = std::max(480U, 16 * server_count)},
+            .device_bytes = kDriveBytes * kMachineDriveCount / GetParam()};
+  }
+
+  nlohmann::json get_status() {
+    cluster.run_for(3s);
+    return cluster.call_api("GET", "/v1/status").body;
+  }
+
+  SimCluster cluster{create_options()};
+};
+
+// Reserved space stands for the data, which the servers count alike.
+TEST_P(SlowTargetPool, GivesThreeEighthsOfItsDrivesToGuestsAndRebuildsAfterTheLossOfAMachine) {
+  SimDisk& disk = cluster.add_disk({.size_bytes = 8 * kMiB});
+  const nlohmann::json initial_status = get_status();
+  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
+  const double used_bytes =
+      get_status()["used_bytes"].get<double>() - initial_status["used_bytes"].get<double>();
+  EXPECT_NEAR(used_bytes / disk.get_size(), 2, 0.002);
+  fmt::print("share of the drives: {:.4f}\n",
+             initial_status["free_bytes"].get<double>() / 2 / kRawBytes);
+
+  constexpr int kDiskCount = 128;
+  const auto size_bytes = static_cast<uint64_t>(0.375 * kRawBytes / kDiskCount / kMiB + 1) * kMiB;
+  ASSERT_GT(size_bytes * kDiskCount, 500 * kTiB);
+  nlohmann::json disks;
+  for (int index = 0; index < kDiskCount; ++index) {
+    disks.push_back({{"name", fmt::format("vm-{}", index)},
+                     {"size_bytes", size_bytes},
+                     {"reserve_space", true}});
+  }
+  const ApiResult creation = cluster.call_api("POST", "/v1/bulk/create", {{"disks", disks}});
+  ASSERT_EQ(creation.status, 201) << creation.body;
+  EXPECT_TRUE(get_status()["has_rebuild_space"]);
+
+  for (uint32_t server = 0; server < GetParam(); ++server) {
+    cluster.get_server(server).crash();
+  }
+  cluster.run_for(3s);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  EXPECT_EQ(get_status()["colocated_groups"], 0);
+  double max_share = 0;
+  const nlohmann::json servers = cluster.call_api("GET", "/v1/servers").body["items"];
+  for (const nlohmann::json& server : servers) {
+    max_share = std::max(
+        max_share, (server["used_bytes"].get<double>() + server["reserved_bytes"].get<double>()) /
+                       std::max(1.0, server["capacity_bytes"].get<double>()));
+  }
+  fmt::print("fullest server after the rebuild: {:.4f}\n", max_share);
+  EXPECT_THAT(max_share, testing::AllOf(testing::Gt(0.94), testing::Lt(0.99)));
 }
 
-TEST(SlowDataGrowth, SixteenMachinesOfTwelveDrivesAccept500TiB) {
-  constexpr uint32_t kMachineCount = 16;
-  constexpr uint64_t kDeviceBytes = 1024 * kGiB;
-  constexpr double kTargetRawBytes = kMachineCount * 12 * 7.68e12;
-  SimCluster cluster({.server_count = kMachineCount, .layout = {}, .device_bytes = kDeviceBytes});
-  SimDisk& disk = cluster.add_disk({.size_bytes = 32 * kMiB});
-  cluster.run_for(3s);
-  const double free_bytes = get_status_number(cluster, "free_bytes");
-  const double initial_used_bytes = get_status_number(cluster, "used_bytes");
-  ASSERT_TRUE(disk.write_range({0, disk.get_size()}));
-  cluster.run_for(3s);
-  const double used_bytes_per_byte =
-      (get_status_number(cluster, "used_bytes") - initial_used_bytes) / disk.get_size();
-  const double raw_share = free_bytes / used_bytes_per_byte / (kMachineCount * kDeviceBytes);
-  const double accepted_tib = raw_share * kTargetRawBytes / (1024 * kGiB);
-  EXPECT_GE(accepted_tib, 460);
-  expect_unless_open_bug("GROW-6", accepted_tib, testing::Ge(500));
-}
+INSTANTIATE_TEST_SUITE_P(Arrays, SlowTargetPool, testing::Values(1));
+// It takes many minutes. `RebuildSpace.TheDrivesOfALostMachine*` covers its placement.
+INSTANTIATE_TEST_SUITE_P(DISABLED_Drives, SlowTargetPool, testing::Values(kMachineDriveCount));
 
 struct StartCost {
   double index_bytes = 0;

@@ -4,6 +4,7 @@
 
 #include "placement/cluster_map.h"
 #include "placement/map_transitions.h"
+#include "placement/membership_change.h"
 
 namespace flowdisk {
 namespace {
@@ -41,6 +42,30 @@ TEST(RebuildSpace, EachGroupNeedsACopyOutsideTheLargestSurvivor) {
 
 TEST(RebuildSpace, AnUnknownCapacityCountsAsTheMean) {
   EXPECT_DOUBLE_EQ(compute_space({{"a", "", 0}, {"b"}, {"c"}, {"d"}}).max_used_share, 0.75);
+}
+
+TEST(RebuildSpace, TheDrivesOfALostMachineFitIntoTheTargetPoolAtItsDataLimit) {
+  constexpr uint32_t kDriveCount = 192;
+  constexpr uint32_t kMachineDriveCount = 12;
+  std::vector<ServerDescription> descriptions;
+  std::vector<Eviction> evictions;
+  for (ServerId server = 0; server < kDriveCount; ++server) {
+    descriptions.push_back(
+        {fmt::format("server-{}", server),
+         {fmt::format("machine-{}:{}", server / kMachineDriveCount, server + 1)}});
+    if (server < kMachineDriveCount) {
+      evictions.push_back({server});
+    }
+  }
+  const pb::ClusterMap map =
+      create_cluster_map(1, {.group_count = 16 * kDriveCount}, descriptions).value();
+  const double limit_share =
+      compute_rebuild_space(map, std::vector<double>(kDriveCount, 100)).get_limit_share(0);
+  EXPECT_NEAR(limit_share, 0.95 * 15 / 16, 1e-6);
+  const pb::ClusterMap next = evict_servers(map, evictions);
+  for (ServerId server = kMachineDriveCount; server < kDriveCount; ++server) {
+    EXPECT_LT(limit_share * count_memberships(next, server) / count_memberships(map, server), 0.99);
+  }
 }
 
 TEST(RebuildSpace, TwoServersReserveNothing) {

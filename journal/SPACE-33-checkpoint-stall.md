@@ -31,3 +31,4 @@
 ## Format 2
 
 Its checkpoint writes only the memtables, so it is never deferred. With the [index charged at the allocation](index-space-at-allocation.md), `AtCapacity/SlowCheckpointStallTest` holds in that format.
+The bug stays open: on processes, the script held without `--writes`, and failed with it, in one run each on an overloaded machine.

@@ -61,6 +61,7 @@ Today's seeds ask the same. In all of them, the disk may never get `ENOSPC`.
 ## Left open
 
 - Thin disks still have SNAP-3 and VM-11. Covering them would make every disk thick.
+- One reservation of 99% of a pool of 192 drives made servers move groups for nothing. Probably each saw it before its peers' reports did, which are older in a large pool.
 - An ended reservation stays in etcd as an entry of about 60 bytes, which each server reads at its start.
 - A server that is down is not asked. If it returns with less room than its partners, it refuses other disks' data and moves groups away.
 - Until a store is converted to format 2, the extents of a reserved disk take 168 bytes each beyond its reservation.

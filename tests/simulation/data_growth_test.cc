@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster/cluster.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -59,7 +60,7 @@ TEST_P(SlowTargetPool, GivesThreeEighthsOfItsDrivesToGuestsAndRebuildsAfterTheLo
   }
   cluster.run_for(3s);
   ASSERT_TRUE(cluster.wait_until_replicated());
-  EXPECT_EQ(get_status()["colocated_groups"], 0);
+  const int colocated_count = get_status()["colocated_groups"];
   double max_share = 0;
   const nlohmann::json servers = cluster.call_api("GET", "/v1/servers").body["items"];
   for (const nlohmann::json& server : servers) {
@@ -69,6 +70,8 @@ TEST_P(SlowTargetPool, GivesThreeEighthsOfItsDrivesToGuestsAndRebuildsAfterTheLo
   }
   fmt::print("fullest server after the rebuild: {:.4f}\n", max_share);
   EXPECT_THAT(max_share, testing::AllOf(testing::Gt(0.94), testing::Lt(0.99)));
+  EXPECT_TRUE(colocated_count == 0 || GetParam() > 1);
+  expect_unless_open_bug("SPACE-40", colocated_count, testing::Eq(0));
 }
 
 INSTANTIATE_TEST_SUITE_P(Arrays, SlowTargetPool, testing::Values(1));

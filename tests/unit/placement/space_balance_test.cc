@@ -5,6 +5,8 @@
 #include "placement/group_reconciler.h"
 #include "placement/machines.h"
 #include "placement/map_transitions.h"
+#include "placement/membership_change.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk {
 namespace {
@@ -41,34 +43,57 @@ TEST_F(ReturnOfPartialCopy, LeavesRoomForTheHoldersOwnGroups) {
   EXPECT_TRUE(is_group_returned(150));
 }
 
-TEST(SpaceBalance, AMoveWithinAMachineKeepsTheSubstituteThatIsStillCopying) {
+/// Server 0 is short of space, and only server 3 of the same machine has room.
+class MoveWithinAMachine : public testing::Test {
+ protected:
+  MoveWithinAMachine() {
+    for (const int slot : {0, 1}) {
+      map.mutable_groups(0)->set_home_servers(slot, slot);
+      map.mutable_groups(0)->mutable_members(slot)->set_server(slot);
+    }
+  }
+
+  void start_move() {
+    map = balance_space(map, {.server = 0, .group_bytes = {5}},
+                        {{95, 100, 95}, {95, 100, 95}, {95, 100, 95}, {10, 100, 10}})
+              .value();
+    EXPECT_TRUE(is_home_server(map.groups(0), 3));
+  }
+
+  void evict_partner() { map = evict_servers(map, std::array{Eviction{1}}); }
+
+  /// That of server 3 ends before any substitute's.
+  void finish_copies() {
+    for (const ServerId server : {3, 2}) {
+      pb::ClusterMap next = advance_epoch(map);
+      for (pb::Member& member : *next.mutable_groups(0)->mutable_members()) {
+        member.set_state(member.server() == server ? pb::Member::COMPLETE : member.state());
+      }
+      reconcile_groups(map, next);
+      map = next;
+    }
+    EXPECT_EQ(map.groups(0).members_size(), 2);
+  }
+
   pb::ClusterMap map =
       create_cluster_map(1, {.group_count = 1},
                          {{"a1", {"a:1"}}, {"b", {"b:1"}}, {"c", {"c:1"}}, {"a2", {"a:2"}}})
           .value();
-  pb::Group& group = *map.mutable_groups(0);
-  group.set_home_servers(0, 0);
-  group.set_home_servers(1, 1);
-  group.mutable_members(0)->set_server(0);
-  group.mutable_members(1)->set_server(2);
-  group.mutable_members(1)->set_state(pb::Member::BACKFILLING);
-  map.mutable_servers(1)->set_is_up(false);
-  map = balance_space(map, {.server = 0, .group_bytes = {5}},
-                      {{95, 100, 95}, {}, {95, 100, 95}, {10, 100, 10}})
-            .value();
-  ASSERT_TRUE(is_home_server(map.groups(0), 3));
+};
 
-  for (const ServerId server : {3, 2}) {
-    pb::ClusterMap next = advance_epoch(map);
-    for (pb::Member& member : *next.mutable_groups(0)->mutable_members()) {
-      member.set_state(member.server() == server ? pb::Member::COMPLETE : member.state());
-    }
-    reconcile_groups(map, next);
-    map = next;
-  }
+TEST_F(MoveWithinAMachine, KeepsTheSubstituteThatIsStillCopying) {
+  evict_partner();
+  start_move();
+  finish_copies();
   EXPECT_EQ(count_colocated_groups(map), 0);
-  EXPECT_EQ(map.groups(0).members_size(), 2);
   EXPECT_EQ(find_member(map.groups(0), 0), nullptr);
+}
+
+TEST_F(MoveWithinAMachine, GetsASubstituteWhenThePartnerFails) {
+  start_move();
+  evict_partner();
+  finish_copies();
+  sim::expect_unless_open_bug("SPACE-40", count_colocated_groups(map), testing::Eq(0));
 }
 
 }  // namespace

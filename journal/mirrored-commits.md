@@ -70,3 +70,4 @@ A write still waits for the commit before its own. Overlapping commits would bre
 
 `CommitMirrorTest` damages, reverts or makes unreadable each page of both copies, tears each sector of the mirror, and damages both. `MirrorSeeds/CrashModelTest` cuts the power at random with mirrors on.
 The cluster seeds with slow devices write mirrors after each start, until one commit has been fast.
+Once, 1,120 seeds (1 to 120, 200 to 799 and 400 from 1,000,000,200) ran with every write latency at 200 us or more, which keeps the mirrors on. All passed.

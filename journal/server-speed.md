@@ -109,7 +109,7 @@ The same code takes about five times as long as at saturation. Cold caches are t
 The logic thread still takes 7 us per read against a goal of 4, and is the limit: the server uses 4 of its 6 cores. Its profile is flat. Of a read, 24% are the store, mostly index lookups;
 29% session checks, the map and the scheduler; 16% the hand-over of sockets; and 11% the allocator. A cache line takes 220 ns to pass from one of this machine's cores to another and be seen there.
 In the order of their estimated gain: threads that own their connections and pass flat batches (15%), another allocator within the memory limit (10%, measured), one index lookup per request, and a flat table of groups (`find_member` alone has 2 to 7%).
-Beyond that, a machine needs several servers.
+Beyond that, a machine needs several servers. [A later attempt](server-allocator-and-prefetch.md) tried the allocators and the table.
 
 ## Wrong guesses
 

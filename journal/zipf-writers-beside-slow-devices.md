@@ -27,3 +27,16 @@ Every miss had an event, no sector was lost, and the longest stall was 6.1 s, ag
   At 20% the new release is worse in these three runs, which the placements may explain, or the load of a leave on few substitutes.
 - **The recovery was a regression.** Returning servers made a third copy of a third of the groups for their whole catch-up. That was fixed afterwards, and checked in the simulator only.
 - Stripes of 16 KiB and moves by load, the two remedies for skew, were not measured here.
+
+## The reproductions of rates
+
+They ran once each after the [ledger](limit-ledger.md), on a machine with a load average of 50 to 400. Those with guests or shell scripts did not run.
+
+| Bug | Result |
+| --- | --- |
+| QOS-11 | Held in two runs of two, where it had failed four of four. It is closed. |
+| QOS-7 | Held in two runs of two, but it had failed only two of five. |
+| QOS-9 | Held once, and once missed 587 of 1,952 windows, down to 79%. |
+| QOS-6 | A capacity of 30,000 IOPS with 1,742 units/s delivered; windows down to 60% under compaction, and to 83% during a failback. |
+| QOS-21; QOS-23; QOS-24 | Windows down to 29%; to 33%; the guest gets 21% of its reservation. |
+| LIMIT-6; LIMIT-11 | A window of 115%; 77% of the reservation. |

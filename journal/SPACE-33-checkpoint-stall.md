@@ -31,4 +31,5 @@
 ## Format 2
 
 Its checkpoint writes only the memtables, so it is never deferred. With the [index charged at the allocation](index-space-at-allocation.md), `AtCapacity/SlowCheckpointStallTest` holds in that format.
-The bug stays open: on processes, the script held without `--writes`, and failed with it, in one run each on an overloaded machine.
+The bug stays open: on processes, the script held without `--writes`, and failed with it while other work exhausted the machine's memory.
+A second run with `--writes`, to read the wait, had none. So the failure may not be the store's, but nothing shows that.

@@ -56,7 +56,9 @@ The seeds of b3f019b showed what may be asked of a write of the whole disk after
 | with the rebuild reserve, within 50 s | 6 of about 1,200 | Groups of over a third of a server fit nowhere while leftover copies lasted. |
 | **with the rebuild reserve and four groups on each server, within 20 s** | 0 of 2,000 | |
 
-Today's seeds ask the same. In all of them, the disk may never get `ENOSPC`.
+Today's seeds ask the same. In all of them, the disk may never get `ENOSPC`. 1,605 seeds from 1,090,000,000 and 400 from 1,590,000,000 passed; those with small index nodes do not start full.
+In an earlier build, 1 of 300 had requests pending 10.2 s after healing. A server had restarted at 112% of its capacity, and probably waited out the 10 s for which it keeps leftover copies.
+b3f019b shortened that to 8 s, together with earlier retries of repairs. That is not ported.
 
 ## Left open
 

@@ -35,7 +35,7 @@ Each row is one run of seed 1, and includes the rows above it.
 | with one that has kept up for 2 s; a limit of 2.7 machines instead of 2 | 68.3% | 40,000 |
 | a limit of its own for the shares; the usual confirmation after a reduction; alternating cycles of groups | 84.5% | 42,200 |
 
-With the 10 s of a failover exempt (`--set slowdown.speed=0.999 --set slowdown.time=1`), the final rules met every window in seeds 1 to 3, with 7 to 9 maps.
+With the 10 s of a failover exempt (`--set slowdown.speed=0.999 --set slowdown.time=1`), the old rules met 1.8% in seed 1. The new ones met every window in seeds 1 to 3, with 7 to 9 maps, and after the last changes in seeds 4 and 5.
 With slightly faster CPUs, the first two rows met 99.1 and 100%, at 38,000 and 44,000 units/s.
 
 ## What failed
@@ -69,7 +69,7 @@ Each leave and return changed the map, which outranked every other cause for 7 s
 
 ## Open
 
-- None of this has run on many machines.
+- [On many machines](where-the-time-goes.md), a server that is late but keeps its capacity stays ([QOS-34](QOS-34-late-server-and-hot-blocks.md)).
 - A failed step still misses windows in a pool that is 89% reserved.
 - A server on trial uses up its leave time as fast as one that is out, and is then rebuilt.
 - The substitutes are chosen by their number of groups, not by their speed.

@@ -39,9 +39,10 @@ Samples of `VmData` and `RssAnon` during SPACE-3, in format 1:
 | tcmalloc, thread caches of 4 MiB in all | 2 of 7 | 45; 65 | Probably its central caches for each size class, which growing leaves fill in turn. No setting bounds them. |
 | jemalloc, `narenas:1,tcache_max:4096` | 4 of 4, and `--idle` and SPACE-34 once each | 24; 64 in the tightest run | With defaults, each new thread maps an arena of its own (inferred). Two runs had mapped 80 MiB more before the limit was set, and proved little. |
 | the same with `retain:false` | 2 of 2 | 23; 48 | Not taken: unmapping holes may exhaust the count of mappings in a large heap. |
-| mimalloc, `eager_commit=0` | 1 of 1 | 56; 113 | It had mapped 108 MiB before the limit was set, and proved little. |
+| mimalloc, `eager_commit=0` | 2 of 2 | 56; 113 | It had mapped 108 MiB or more before the limit was set, and proved little. |
 
 So one configuration passes, and it has lost the gain: jemalloc then has 5 to 6% of the process's samples, as glibc has. It also deadlocks with libfaketime. It was landed on the strength of the tests, and taken out after the measurement.
+**SPACE-3 is therefore open in part:** with glibc and format 2, one of four runs ended a server with `bad_alloc`, at 3% usage. A passing run left 6 MiB of the limit. The cause was not traced; the buffers, stacks and the change journal do not shrink with the limit.
 With tcmalloc (57ec1e69, format 1, 26 cores for the hosts), reads reached 161 (151-162), with 163 for large caches and 156 without the buffer pool. That series has no run with glibc.
 
 ## Light load

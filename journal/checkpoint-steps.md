@@ -17,7 +17,19 @@ The first three causes came from reading the code. The others came from `perf re
 | The end of a merge freed up to 512 MiB of cached nodes. | 64 nodes per iteration. With 512, `malloc` spent most of 35 ms on sorting the freed chunks. |
 | A flush step took 8,192 entries, each in another partition: 16 to 28 ms. | A partition counts as 12 entries more. |
 
-@@STEPS
+With 12,000 disks, on a busy machine, one run each:
+
+| State | Longest round of the overwrites | Recovery: CPU time; bytes in reads |
+| --- | --- | --- |
+| before | not measured; the longest call took 48 to 83 ms | 1.5 to 2.4 s; 1,082 MiB in 114,698 |
+| the first three changes with 512 frees per iteration, and the base | 33 and 71 ms in two runs | 0.9 to 1.5 s; 833 MiB in 114,710 |
+| all changes, and no scan | 14 ms | 0.9 to 1.0 s; 415 MiB in 16 |
+
+The benchmark uses the C library's allocator, and the server jemalloc.
+
+One round of the first fill still takes 150 to 230 ms. The guess was the growth of two hash tables of 768,000 partitions, but 64 shards for each (c672979c) left it at 232 ms.
+That stretch of the profile mixes the encoding of partitions with merges. So writes probably wait there for a checkpoint with a new base, which takes about 450 steps, and the loop runs on. That was not isolated.
+One run of 10 million extents had rounds of 324 and 467 ms while it only read. A repetition under `perf` had none over 6 ms, and their cause is unknown.
 
 ## The manifest
 

@@ -13,6 +13,9 @@ constexpr int kDrainPeriodFactor = 300;
 /// One sample changes the size by this factor at most, so the size follows their median, and a
 /// sample that met a stall does little harm.
 constexpr double kMaxSizeStep = 1.25;
+/// The jobs in progress have buffers, and no earlier size limits the first sample, which may meet a
+/// stall. This keeps a device of 75,000 units/s busy at a latency of 50 ms.
+constexpr double kMaxSizeUnits = count_units(64 * kMiB);
 /// Far below the failure timeout, after which a device without completions counts as stuck.
 constexpr Duration kMaxDrainSilence = 250ms;
 
@@ -85,7 +88,8 @@ void InflightWindow::set_capacity(double capacity, double peak_capacity) {
 double InflightWindow::compute_size(double latency_seconds) const {
   const double slack =
       std::min(options_.max_slack_units, peak_capacity_ * to_seconds(options_.slack_time));
-  return std::max(1.0, capacity_ * options_.latency_gain * latency_seconds + slack);
+  return std::clamp(capacity_ * options_.latency_gain * latency_seconds + slack, 1.0,
+                    kMaxSizeUnits);
 }
 
 void InflightWindow::resize(const Slot& slot, Duration latency) {

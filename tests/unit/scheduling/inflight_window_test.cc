@@ -22,5 +22,21 @@ TEST(InflightWindow, ADrainStopsWaitingForALateRead) {
   EXPECT_TRUE(window.has_room(true));
 }
 
+TEST(InflightWindow, AStallInTheFirstSampleAdmitsAtMost64MiB) {
+  InflightWindow window({});
+  window.set_capacity(500'000, 500'000);
+  const Time start_time{};
+  InflightWindow::Slot stalled_write{.start_time = start_time, .units = 32, .is_write = true};
+  window.acquire(stalled_write);
+  window.release(stalled_write, start_time + 3s);
+  uint64_t admitted_units = 0;
+  while (window.has_room(false)) {
+    InflightWindow::Slot write{.start_time = start_time + 3s, .units = 32, .is_write = true};
+    window.acquire(write);
+    admitted_units += write.units;
+  }
+  EXPECT_EQ(admitted_units, count_units(64 * kMiB));
+}
+
 }  // namespace
 }  // namespace flowdisk

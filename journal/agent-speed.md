@@ -126,4 +126,4 @@ Two meters that measure the same lateness are the next thing to merge. Nothing w
 The ratios to Ceph are 1.24 for 8 KiB reads, 3.0 for writes, and 0.43 and 0.64 for 1 MiB. Two costs against 004b6fa are not isolated:
 
 - An 8 KiB write takes the servers 67 us against 40, and the agents 48 against 35. The new threshold explains 7 of the agents' 13. Store format 2 became the default meanwhile.
-- At 8,000 paced reads/s per agent, an agent takes 82 us against 71, and the median latency is 502 us against 412. Its loop is then above the new threshold, which may be the cause. But depth-1 reads, whose batches are too short to be offloaded, lost as much.
+- At 8,000 paced reads/s per agent, an agent takes 82 us against 71, and the median latency is 502 us against 412. Its loop is then above the new threshold, which may be the cause. But depth-1 reads, whose batches should be too short to be offloaded, lost as much.

@@ -67,6 +67,26 @@ The seal's test passed without its rule in three forms. In each, an eviction out
 
 One case still has no directed test: a failure between a synchronization's tombstone and its erasure.
 
+## The seeds
+
+54,350 distinct seeds ran, in blocks of 250 to 1,500 from 545,000,000 on, in both store formats, with and without planned restarts. They were spread over the changes above, so only the last row has all of them.
+
+| Code | Seeds | Failures |
+| --- | --- | --- |
+| 3b422945 | 7,100 | 3: the wrong answer |
+| with its fix, and the strict check for garbage | 8,000 | 3: two causes of SNAP-1, and the detached disk |
+| 878d30aa | 20,000 | 3: the rest of SNAP-1, and the accepted loss |
+| 6d768e29 | 19,250 | 3, below |
+
+They had 384,196 snapshots, 212,183 deletions, 83,200 clones, 2,920 rollbacks to a snapshot, 98,797 merges, 55,118 migrations, 61,280 leaves, 10,721 groups with an accepted loss, 10,570 restores of a current backup
+and 11,462 of an outdated one. 11,655 endings had a server start from an old image. Every workload trims. No snapshot changed after the first fix.
+
+| Seed at 6d768e29 | Finding |
+| --- | --- |
+| 1,548,000,552 | A clone's client read its own unanswered write, and saw it take effect again after a later one. The seeds' NBD clients have no process name and outlive their host's power loss, so the agent admits each reconnection as new, and holds no resent read. With only the two reconnections at 22.57 s admitted as possible resends, the log is the same until 22.91 s, and the seed passes. The clients still have no name. |
+| 1,850,001,347 | Two groups wait for good for a server whose store is refused as too old. A bit of it was flipped while it had no power, perhaps in its last commit. Not examined further (SNAP-4). |
+| 550,003,668 | All groups are complete, but a session still repairs its writes in doubt, and a read and a write get no reply. Not examined further (SNAP-4). |
+
 ## Reads with 100 snapshots
 
 The simulator's devices hide the cost. On processes, a read took 45 us of the servers' CPU time against 28 in format 2, and 50 against 28 in format 1. One disk's rate was the same on an idle machine, and

@@ -53,3 +53,8 @@ It finds a commit beyond damage in the log. The sync mark alone did not replace 
 | A commit that starts a segment waits until its predecessor is covered (chosen) | Such a commit then implies a mark at or beyond the end of the replay. Only that case, or a damaged mark, needs the scan. |
 
 The wait is one write of the mark per segment of at least 8 MiB. Stores of up to 4,096 segments keep the scan and do not wait, because a segment of 512 KiB holds few commits.
+
+## Not shown
+
+A fill of 1 billion extents with `--size 10T --data 7812500M --sequential-fill --disks 400`, on the code before these changes, had not ended after 86 minutes of CPU time. The largest measured store has 100 million.
+Writes of 512 B have an amplification of 3.23 at 80% of the capacity, and those at depth 1 of 2.52, so the goal of 1.5 holds only for larger or batched writes.

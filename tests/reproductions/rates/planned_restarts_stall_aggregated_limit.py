@@ -6,9 +6,11 @@ has a current copy. One disk of an aggregated policy reads far below its limit, 
 its own limit.
 --control makes the policy dedicated. --interval SECONDS adds a pause after each restart, --rounds N
 sets the number of restarts of each server, and --bound SECONDS the longest permitted stall.
+--idle keeps the disks idle until each server has restarted once.
 """
 
 import multiprocessing
+import sys
 import time
 from typing import Any
 
@@ -20,11 +22,18 @@ POLICY_COUNT = 6
 
 def read_blocks(uri: str, longest_stall: Any, is_stopped: Any) -> None:
     handle = connect_nbd(uri)
-    handle.pread(BLOCK_BYTES, 0)
     while not is_stopped.wait(0.02):
         start = time.monotonic()
         handle.pread(BLOCK_BYTES, 0)
         longest_stall.value = max(longest_stall.value, time.monotonic() - start)
+
+
+def restart_servers(pool: LocalPool) -> None:
+    for server in pool.servers:
+        pool.run("wait")
+        pool.control("stop", "--planned", server)
+        pool.control("start", server)
+        time.sleep(get_option("--interval", 0.0))
 
 
 def main(is_control: bool) -> tuple[bool, str]:
@@ -43,15 +52,16 @@ def main(is_control: bool) -> tuple[bool, str]:
             )
             for name, stall in stalls.items()
         ]
+        is_idle = "--idle" in sys.argv
+        time.sleep(8)  # A new pool's ledgers grant nothing for 6 s.
+        if is_idle:
+            restart_servers(pool)
         for reader in readers:
             reader.start()
-        time.sleep(8)
+        time.sleep(0 if is_idle else 2)
         start = time.monotonic()
-        for server in pool.servers * get_option("--rounds", 5):
-            pool.run("wait")
-            pool.control("stop", "--planned", server)
-            pool.control("start", server)
-            time.sleep(get_option("--interval", 0.0))
+        for _ in range(get_option("--rounds", 5)):
+            restart_servers(pool)
         duration = time.monotonic() - start
         is_stopped.set()
         for reader in readers:

@@ -6,6 +6,9 @@
   The servers of one machine meet the same stall, which explains their equal sizes. 0.2.1 has the same rule.
 - **Fix:** the window is at most 64 MiB. `AStallInTheFirstSampleAdmitsAtMost64MiB` tests it.
 
+`store/slow_first_write_exhausts_memory.py` delays the probe's first write on a FUSE device, whose slow reads keep the effect small. One run each: the server peaked at 665 MiB after a delay of 3 s,
+685 MiB after 8 s and 77 MiB without one. Release 0.2.1 reached 499 MiB, and the fix 110 MiB.
+
 | Option | Why not |
 | --- | --- |
 | Limit the first sample's step too | A device with a high latency would need a dozen drains, of which there is one in up to 5 s, to reach its window. |

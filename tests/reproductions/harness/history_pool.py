@@ -38,6 +38,7 @@ class LocalPool:
         # `cluster ps` fails between an edit of the cluster file and `config generate`.
         self.config_lock = threading.Lock()
         self.has_clock_offsets = False
+        self.is_upgraded = False  # True if the release has created the pool.
         self.released_nodes: set[str] = set()  # They start with FLOWDISK_RELEASED_PROGRAM.
         os.environ["FLOWDISK_CONFIG"] = directory + "/client.toml"
 

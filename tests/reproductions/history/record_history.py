@@ -216,7 +216,7 @@ def start_pool(pool, options):
         shape["pool.read_lease_ms"] = 0
     shape.update(setting.split("=") for setting in options.shape)
     print(f"seed {options.seed}, profile {options.profile}: {shape}", flush=True)
-    is_released = "version" in options.faults
+    pool.is_upgraded = is_released = "version" in options.faults
     pool.control_nodes(
         "up",
         *(
@@ -276,6 +276,7 @@ def measure_space(pool):
     return dict(
         map_bytes=len(values["/flowdisk/map"]),
         revoked_disk_count=len(disk_ids),
+        is_upgraded=pool.is_upgraded,
         migrated_disk_count=len(migrated_ids),
         # The purge of an orphan, and one that a restore has repeated, name no epoch.
         orphan_count=len(disk_ids - list_disk_ids(revocations, MINIMUM_ATTACH_EPOCH_FIELD)),

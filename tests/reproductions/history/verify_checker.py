@@ -276,24 +276,25 @@ def list_cases():
         )
     for mode, expected in (0o600, None), (0o640, "file_mode"):
         yield f"file mode {mode:o}", expected, [first], dict(modes=dict(key=mode))
-    # The map, two revocations and their sequence number take 618 bytes, and a migration's entry 96.
-    for used_bytes, migrated_count, orphan_count, expected in (
-        (618, 0, 0, None),
-        (619, 0, 0, "space_not_freed"),
-        (714, 0, 0, "space_not_freed"),
-        (714, 1, 0, None),
-        (618, 1, 0, "space_not_freed"),
-        (810, 1, 0, "space_not_freed"),
-        (714, 1, 1, None),
-        (810, 1, 1, None),
-        (811, 1, 1, "space_not_freed"),
-        (906, 1, 1, "space_not_freed"),
+    # The map and two revocations take 594 bytes, and a migration in format 1 another 132.
+    for used_bytes, migrated_count, orphan_count, is_upgraded, expected in (
+        (594, 0, 0, False, None),
+        (595, 0, 0, False, "space_not_freed"),
+        (462, 0, 0, False, "space_not_freed"),
+        (594, 1, 1, False, None),
+        (726, 1, 1, False, "space_not_freed"),
+        (726, 0, 0, True, "space_not_freed"),
+        (726, 1, 0, True, None),
+        (858, 1, 0, True, "space_not_freed"),
+        (858, 1, 1, True, None),
+        (859, 1, 1, True, "space_not_freed"),
     ):
         space = dict(
             map_bytes=100,
             revoked_disk_count=2,
             migrated_disk_count=migrated_count,
             orphan_count=orphan_count,
+            is_upgraded=is_upgraded,
             used_bytes={"server-0": used_bytes},
         )
         yield f"a purge that leaves {space}", expected, [first], dict(space_after_purge=space)

@@ -13,7 +13,7 @@ on one machine of 32 cores with a load average of 65 to 330. They therefore show
 | ADMIN-64 | A starting server took 685 MiB after one slow write. | 77 MiB | The first latency sample sized the device's window. | Fixed in 9640baad |
 | none | Every script under libfaketime hung. | the build before jemalloc | Each library calls the other in its initialization. | jemalloc is gone. |
 
-Reading found the first five before any run did: each began with a sentence in a journal entry or a diff that admitted a wait or a window.
+Reading suggested all but the last two rows before any run did: a journal entry or a diff admitted a wait or a window.
 
 ## Histories
 
@@ -31,7 +31,8 @@ Reading found the first five before any run did: each began with a sentence in a
 | `power_leaves`, 307 | 71 | 31,263 | 18,565 | 359 | 2.9 s |
 | `clocks`, 309 | 117 | 15,245 | 6,317 | | 7.6 s |
 
-Seed 310, a repeat of 309 and seed 2 of `power_upgrade` reported unfreed space, which was the checker's outdated size of a revocation.
+Seed 310, a repeat of 309, seed 311 of `slow` and seed 2 of `power_upgrade` reported only unfreed space, which was the checker's outdated size of a revocation.
+With the corrected checker, `snapshots` with power losses (312) and `power_upgrade` (3) passed on 9640baad.
 Two runs that damaged 0.5% of one server's metadata sectors again and again ended with that server out, and no wrong data. The one with logs had a damaged checkpoint commit.
 Those have about 60 KB, so two damaged pages in one are likely, and the manual then asks for a wipe. One damaged page was repaired in 3 of 3 trials.
 In that run an agent also logged a stop that no fault had requested, 20 s after the machine had run out of memory. The signal's sender is unknown.
@@ -42,7 +43,7 @@ The devices of the power profiles take 2 ms per sync, which meets the conditions
 
 | Check | Result |
 | --- | --- |
-| `check_store_conversion.py`, 50,000 scattered sectors, also in a full pool | No wrong sector in three runs; two of them had 13 and 10 crashes before every store had format 2. |
+| `check_store_conversion.py`, 50,000 scattered sectors, also in a full pool | No wrong sector in three runs, with 13, 10 and 6 crashes before every store had format 2. |
 | `check_reserved_space.py`, 125 steps of three seeds | No `ENOSPC` and no wrong read. The thin control failed. |
 | Reserved space, by single commands | A drain counts unwritten reserved space. One of four concurrent reservations that fit only alone was admitted. |
 | `check_snapshot_model.py`, `check_snapshot_instant.py`, `check_excess_tombstones.py` | Passed |
@@ -60,6 +61,7 @@ All 195 cases of STALE, REPAIR, MOVE, FAIL and VM ran once, on the commit that w
 | 7 | Failed as the known issues say: MOVE-7, FAIL-7, VM-9, VM-11, VM-13 twice, VM-31 |
 | 5 | Not run, because they need a release before 0.2.1: STALE-16, REPAIR-3 twice, VM-5, VM-16 |
 | 1 | MOVE-5 hung under libfaketime, and passed with another allocator. |
-| 2 | REPAIR-11 found 2,632 of 2,700 damaged blocks in time, at a load average of 94. FAIL-17 with racks stalled for 16.7 s while the machine was out of memory. REPEATS |
+| 1 | FAIL-17 with racks stalled for 16.7 s while the machine was out of memory, and for 4.8 s in one later run. |
+| 1 | REPAIR-11 found only 2,632 to 2,676 of 2,700 damaged blocks in time, in three runs at a load average of about 90. It passed two later runs beside 0.2.1, which passed 3 of 3. A small regression is not excluded. |
 
 The Cinder and Nova drivers and the provisioner's role were only read.

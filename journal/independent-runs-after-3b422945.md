@@ -1,7 +1,7 @@
 # Independent runs after 3b422945
 
 Model-labelled tests of the unchanged programs as separate processes, by an author of none of the code. They ran on commits from bd2109f6 to 9640baad,
-on one machine of 32 cores with a load average of 65 to 330. They therefore show safety, and say nothing about reservations.
+on one machine of 32 cores with a load average of 65 to 330. They therefore show safety, and say little about reservations.
 
 ## Finds
 
@@ -38,6 +38,9 @@ Those have about 60 KB, so two damaged pages in one are likely, and the manual t
 In that run an agent also logged a stop that no fault had requested, 20 s after the machine had run out of memory. The signal's sender is unknown.
 
 The devices of the power profiles take 2 ms per sync, which meets the conditions for mirrors. The record does not count the mirrored commits.
+
+The [audit](../docs/audit.md) ran for 165 s on 9640baad (seed 72, 17 faults, no power loss), and found P1 to P5 held, with no miss in 2,811 windows that were not exempt.
+The disks of its aggregated limit stalled for 7.0 s, and the others for at most 3.7 s.
 
 ## What held
 

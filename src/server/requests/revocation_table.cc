@@ -66,12 +66,14 @@ bool RevocationTable::is_revoked(DiskId disk, uint32_t attach_epoch,
 }
 
 void RevocationTable::save_revocations(uint64_t sequence) {
-  absl::erase_if(unsaved_entries_, [this](const auto& unsaved) {
-    const auto& [disk, entry] = unsaved;
+  // `absl::erase_if` would not allow the lookup in `is_purged`.
+  for (auto unsaved = unsaved_entries_.begin(); unsaved != unsaved_entries_.end();) {
+    const auto [disk, entry] = *unsaved;
     // A disk has no extent without a fence.
     const bool has_purged_data = is_purged(disk) && store_.get_fence(disk) != Session{};
     if (!has_purged_data && !store_.can_accept(ExtentKind::kZero)) {
-      return false;
+      ++unsaved;
+      continue;
     }
     // The log is ordered, so no crash leaves a disk without both its data and its revocation.
     store_.raise_revocation(disk, entry);
@@ -79,8 +81,8 @@ void RevocationTable::save_revocations(uint64_t sequence) {
       store_.drop_disk(disk);
       history_.drop_disk(disk);
     }
-    return true;
-  });
+    unsaved = unsaved_entries_.erase(unsaved);
+  }
   const bool has_saved_layers = history_.get_layers().save_states();
   const uint64_t rounded = sequence - sequence % kRevocationSequenceStep;
   if (rounded > get_saved_sequence() && unsaved_entries_.empty() && has_saved_layers &&

@@ -25,7 +25,7 @@ With 12,000 disks, on a busy machine, one run each:
 | the first three changes with 512 frees per iteration, and the base | 33 and 71 ms in two runs | 0.9 to 1.5 s; 833 MiB in 114,710 |
 | all changes, and no scan | 14 ms | 0.9 to 1.0 s; 415 MiB in 16 |
 
-The benchmark uses the C library's allocator, and the server jemalloc.
+The benchmark uses the C library's allocator, as the server does [again](server-allocator-and-prefetch.md).
 
 One round of the first fill still takes 150 to 230 ms. The guess was the growth of two hash tables of 768,000 partitions, but 64 shards for each (c672979c) left it at 232 ms.
 That stretch of the profile mixes the encoding of partitions with merges. So writes probably wait there for a checkpoint with a new base, which takes about 450 steps, and the loop runs on. That was not isolated.

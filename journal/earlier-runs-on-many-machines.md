@@ -6,7 +6,7 @@ Their scenarios are in `scenarios/machines/`. [Where the time goes](where-the-ti
 ## On 20 machines
 
 `dunvale-small.toml` has 6 servers of 3 cores, 10 hosts of 2 cores and 800 disks, with as many backups per unit of
-capacity as the run on 425 machines. The machines are virtual, with tunnelled networking. The commit is 874f626.
+capacity as the run on 425 machines. The machines are virtual, with tunnelled networking. The measured commit is not in the history; 42d8eee2 recorded these runs.
 
 | | Managers, paths and a coordinator fail | A server loses power and returns | The machines are the bottleneck |
 | --- | --- | --- | --- |

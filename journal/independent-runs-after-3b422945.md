@@ -50,7 +50,7 @@ The disks of its aggregated limit stalled for 7.0 s, and the others for at most 
 | `check_reserved_space.py`, 125 steps of three seeds | No `ENOSPC` and no wrong read. The thin control failed. |
 | Reserved space, by single commands | A drain counts unwritten reserved space. One of four concurrent reservations that fit only alone was admitted. |
 | `check_snapshot_model.py`, `check_snapshot_instant.py`, `check_excess_tombstones.py` | Passed |
-| Three saturated aggregated limits under 70 s of restarts and kills of one or two servers | The fullest windows had 100.0%. One policy stalled for 12.1 s, probably by two waits of 6 s after both of its servers had restarted together. That has no control. |
+| Three saturated aggregated limits under 70 s of restarts and kills of one or two servers | The fullest windows had 100.0%. One policy stalled for 12.1 s, probably by two waits of 6 s after both of its servers had restarted together. That has no control, and is open as FAIL-31. |
 
 The first version of the conversion's check killed at fixed delays, and so mostly hit servers that had not joined. It now waits for a join.
 
@@ -65,6 +65,6 @@ All 195 cases of STALE, REPAIR, MOVE, FAIL and VM ran once, on the commit that w
 | 5 | Not run, because they need a release before 0.2.1: STALE-16, REPAIR-3 twice, VM-5, VM-16 |
 | 1 | MOVE-5 hung under libfaketime, and passed with another allocator. |
 | 1 | FAIL-17 with racks stalled for 16.7 s while the machine was out of memory, and for 4.8 s in one later run. |
-| 1 | REPAIR-11 found only 2,632 to 2,676 of 2,700 damaged blocks in time, in three runs at a load average of about 90. It passed two later runs beside 0.2.1, which passed 3 of 3. A small regression is not excluded. |
+| 1 | REPAIR-11 found only 2,632 to 2,676 of 2,700 damaged blocks in time, in three runs at a load average of about 90. It passed two later runs beside 0.2.1, which passed 3 of 3. A small regression is not excluded (REPAIR-21). |
 
 The Cinder and Nova drivers and the provisioner's role were only read.

@@ -241,8 +241,8 @@ Nothing in `audit` or `tools/check` changed.
 | `restored_authority_keeps_revoked_key.py --unrecorded`, `test_older_directory_keeps_keys_*` | As strict | A refusal must write no key, and the revocation is checked afterwards. `--force` and new nodes keep the fault, as docs/security.md says. |
 | `StopReturnsSlowRequestsToTheRing`, `Requests.ThatAreInvalid*`, `WriteReplay.*`, `OutOfLineTest` | As strict, or stricter | The request above 32 MiB is valid now, and has its own tests. |
 | The simulator's keepalive and handshake timeout | As strict | The real sockets set the same timeouts. Most seeds still end the holder with its agent; ten in CI keep it. |
-| The recorder's check of freed space (43c2013) | As strict as at 004b6fa, but for orphans | It found RESTORE-41. The reviewer then added the one entry that GROW-3's fix stores. The size is still exact, as [a second review](review-of-the-recorder-checks.md) confirms. |
-| The recorder's check of health, and its partitions | Changed by the reviewer | Health may be `ok` while a drained server is down, as docs/monitoring.md says. [A second review](review-of-the-recorder-checks.md) found the first exemption too wide, so it now asks `server list`, as that review proposed. Only synthetic records have reached it, and nobody else has read it. A partition no longer passes a closed socket's packets. |
+| The recorder's check of freed space (43c2013) | As strict as at 004b6fa, but for orphans | It found RESTORE-41. This review then added the one entry that GROW-3's fix stores. The size is still exact, as [a second review](review-of-the-recorder-checks.md) confirms. |
+| The recorder's check of health, and its partitions | Changed in this review | Health may be `ok` while a drained server is down, as docs/monitoring.md says. [A second review](review-of-the-recorder-checks.md) found the first exemption too wide, so it now asks `server list`, as that review proposed. Only synthetic records have reached it, and nobody else has read it. A partition no longer passes a closed socket's packets. |
 | `scripts/test` | As strict | Twice as many end-to-end tests run at once, with the same timeouts. |
 | `EvictionChoice.*` (be3df59) | As strict for each choice; **weaker** for its delays | The cases moved to the planner. A flag replaces the times, so no unit test has the 2 s before an unshared suspicion counts. The delays of 2, 5 and 8 s went with the design. The simulation's bounds on stalls are unchanged. |
 | The tests of FAIL-24 to FAIL-27 and QOS-22 | Stricter | Expected failures became assertions. FAIL-24's set-up waits for the returning server, and no longer for all three. |

@@ -39,7 +39,7 @@ A model-labelled review of each changed check against its diff, up to 9640baad, 
 | Unlisted: `SealedWriteInDoubt` (b8d401a8), the crash model's time scale, the capacity in `test_openstack.py` | As strict: a renamed test, a factor of 1 for the old seeds, and devices of twice the size. |
 
 d84a72f6 also made every run of the history recorder fail, because its check of freed space had the old size of a revocation. That check is now exact for a new pool.
-In an upgraded one it allows, instead of requires, a second entry per migrated disk. This review's author made that change, so it has had no independent review.
+In an upgraded one it allows, instead of requires, a second entry per migrated disk. That change came from this review, so the [second review](#second-review) judges it.
 
 ## The fault model
 
@@ -54,3 +54,30 @@ By the [earlier review's](review-of-the-fault-model.md) criterion it was no limi
 | The manager has stored the log, and the host restarts while no manager answers. | **Open: STALE-27.** Only the journal had admitted it. The servers can read etcd. |
 
 For STALE-27, the manager could store those commit counts as the servers' recorded positions, which a starting server already checks. That was not tried.
+
+## Second review
+
+A model-labelled review, at 629ae293, of the changed checks that the tables above omit. It is independent of those changes and of the first review. It read the diffs and the code, and ran no test.
+
+| Weaker | What it no longer shows | The edit that restores it |
+| --- | --- | --- |
+| The harness's power loss of a host (34fc3267, cca4dd62) | `erase_host_memory` finds a System V segment by the process that attached or detached it last, which it expects to be the agent. After a kill, the holder attaches it to save the log, and does not remove it. In STALE-25's script the segment therefore survives the power loss, and the script would pass without the saved file. `simulate_power_loss` suspends the holder first, and is not affected. A unit test covers the save, but not its call by the holder. | Also match the segment's creator, the fifth column of `/proc/sysvipc/shm`. |
+| The recorder's check of freed space in an upgraded pool (ca4a47d6) | With N migrated disks it required N second entries, and now allows 0 to N. It misses a migration epoch that format 1 has lost, and a missing revocation beside a second entry. The upper bound is the same, so leaked data passes only if its size is a multiple of 132 bytes within that bound. | Record the migrated disks before `upgrade finalize` and after the last conversion. Use those counts as the bounds, with a lower bound of 0 for a server that was wiped or down. In `verify_checker.py`, restore the case of a missing entry: `(594, 1, 0, True)` must fail. |
+| Store format 1 in the simulator (ee5dd0c2) | It had every directed test and every seed below 1,000,000,000. It keeps a third of those seeds, the tests of damage and trims, and those that select it. Every pool runs it until its upgrade is finalized. | Run the other directed tests with `FLOWDISK_TEST_FIRST_FORMAT=1` before a release. |
+| `SlowSmallOverwrites` and the script of SPACE-8 (b59738fd) | They are stricter in format 2, but no longer run in format 1, where SPACE-8 is open. Only its variant with a full memory still has an expected failure. | Add an instance of the test in format 1, with the former expected failure and the same safety checks. |
+
+| As strict, or stricter | Verdict |
+| --- | --- |
+| The recorder's check of freed space in a new pool (ca4a47d6) | Stricter: one exact size, without an allowance for orphans. 44 bytes are a record's header and a `StoredRevocation`. The sequence is no longer charged, so no size can show it. |
+| `has_shared_memory = false` in three tests of `write_replay_test.cc` (34fc3267) | As strict. Without it the segment would hide the loss of the file. |
+| `BurstsAndReconnectsGainNothing` | Stricter: one more bound. |
+| `AFullJournalRefusesTheCursor` takes a pin (ee5dd0c2) | As strict: the same erasures and assertions. |
+| GROW-7's twin in format 2, and the refusal of `store_format` (ee5dd0c2) | As strict. The default test now asserts the twin's bound, and the key is gone. |
+| The independent reader of `test_store_format.py` | Stricter: it reads both formats. |
+| `SlowCheckpointStallTest` (b59738fd) | Stricter in format 2, and unchanged in format 1. |
+| `gradual_return_test.cc`, `leave_test.cc`, `planner_pool.h`, `unmet_report_test.cc` | As strict. The moved test has the same workload. The planner gets the spaces that the committer always supplies. No assertion was removed. |
+| `DetachedMember`, `DepartedMember` (1cb8daee) | Stricter: they run with shares and with the ledger. |
+| The marks of LIMIT-5 and LIMIT-7 in `cases.tsv` | Stricter: neither is a known issue, so all their cases must pass. |
+| The mark of `index_exhausts_server_memory.py --idle` | As strict: it must pass although SPACE-3 is open. |
+
+REPAIR-11's late scrub is listed as REPAIR-21. A row under its own ID would have made its script an expected failure.

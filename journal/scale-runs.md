@@ -87,7 +87,7 @@ The simulator had not shown the stalls because no test had many greedy disks of 
 With them, it reproduced the stalls in 40 s of one core. The whole profile runs there in 85 minutes
 (`flowdisk-sim-dunvale`), against about 9 core-hours for each minute on machines. That run should have come first.
 
-Five runs then used 20 machines, at 874f626:
+Five runs then used 20 machines, at a commit that is not in the history; 42d8eee2 recorded them:
 
 | Run | Result |
 | --- | --- |

@@ -17,7 +17,7 @@ information, or could have kept it, the assumption is an **open bug**, however r
 | STALE-22 | Unstated: the host notices the failure of any of its writes' servers within a second. | **Open: STALE-24** |
 | VM-58 | An NBD client sends all its resends before it gets a reply. | Limit |
 | VM-54 | No other connection of the same process takes a reconnection's turn. | Limit |
-| VM-54 | No other process of the same user does, outside the agent's PID namespace before Linux 6.9. | **Open: VM-59** |
+| VM-54 | No other process of the same user does, outside the agent's PID namespace before Linux 6.9. | VM-59, [fixed later](VM-59-unidentified-clients.md) |
 | VM-54 | Unstated: P3 allows an error for a writer whose reconnection is ambiguous. | Partly a limit. **Open: VM-60** |
 
 Each fix made the set of failing histories smaller. None of the stale reads or lost writes below is a regression; VM-60's errors are the price of one fix.

@@ -76,21 +76,18 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     bool prepare() override { return stream.prepare_receive(); }
     bool choose_offload(bool is_loop_overloaded) override {
       // Unencrypted receives gain no throughput on I/O threads (journal/io-threads.md).
-      const bool is_offloaded = (is_loop_overloaded && stream.transport_->is_encrypted()) ||
-                                stream.is_tls_in_use(stream.send_state_);
-      if (is_offloaded) {
-        decoder = stream.get_handler().get_decoder();
+      if (!stream.transport_->is_encrypted()) {
+        return false;
       }
-      return is_offloaded;
+      decoder = stream.get_handler().get_decoder();
+      return is_loop_overloaded || stream.is_tls_in_use(stream.send_state_);
     }
     void run(TransferBuffers& buffers, bool is_offloaded) override {
       for (int batch_count = 1;; ++batch_count) {
-        Result<ReceivedBytes>& received = result.emplace(stream.transport_->receive(buffers));
+        Result<ReceivedBytes>& received =
+            result.emplace(stream.transport_->receive(buffers, decoder.get()));
         if (!received || !is_offloaded) {
           return;
-        }
-        if (decoder) {
-          decoder->consume(received->plaintext);
         }
         storage = Buffer::copy_from(received->plaintext);
         received->plaintext = storage.span();

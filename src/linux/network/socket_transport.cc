@@ -23,7 +23,7 @@ EstablishedSocket prepare_unix_socket(FileDescriptor socket, const std::string& 
   return {std::move(socket), nullptr, peer, path};
 }
 
-Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers) {
+Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers, StreamDecoder* decoder) {
   TransferRecorder* const recorder = socket_.recorder.get();
   const ssize_t size = recorder != nullptr
                            ? recorder->receive_bytes()
@@ -42,7 +42,7 @@ Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers) {
   ReceivedBytes received{.plaintext = input, .may_have_more = size == kBatchBytes};
   if (socket_.tls) {
     const std::lock_guard lock(tls_mutex_);
-    const Result<size_t> plaintext_size = socket_.tls->decrypt(input, buffers.plaintext);
+    const Result<size_t> plaintext_size = socket_.tls->decrypt(input, buffers.plaintext, decoder);
     if (!plaintext_size) {
       return std::unexpected(plaintext_size.error());
     }

@@ -69,8 +69,9 @@ class SocketTransport {
   int get_descriptor() const { return socket_.descriptor.get(); }
   bool is_encrypted() const { return socket_.tls != nullptr; }
 
-  /// The result refers to `buffers`. End of stream is an error.
-  Result<ReceivedBytes> receive(TransferBuffers& buffers);
+  /// The result refers to `buffers`. End of stream is an error. On an encrypted socket, it lacks
+  /// the prefix that the optional `decoder` has consumed.
+  Result<ReceivedBytes> receive(TransferBuffers& buffers, StreamDecoder* decoder);
 
   /// Takes the contents of `queue` if all earlier bytes are sent.
   void refill_from(SendQueue& queue);

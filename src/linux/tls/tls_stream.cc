@@ -29,12 +29,18 @@ Result<size_t> TlsStream::encrypt(ByteSpan plaintext, std::span<std::byte> outpu
   return output.size() - unused_size;
 }
 
-Result<size_t> TlsStream::decrypt(ByteSpan ciphertext, std::span<std::byte> output) {
+Result<size_t> TlsStream::decrypt(ByteSpan ciphertext, std::span<std::byte> output,
+                                  StreamDecoder* decoder) {
   input_ = ciphertext;
   size_t size = 0;
   while (!input_.empty()) {
     const int result = SSL_read(session_.get(), output.data() + size, output.size() - size);
-    if (result > 0) {
+    if (result > 0 && decoder != nullptr && size == 0) {
+      ByteSpan remainder = output.first(result);
+      decoder->consume(remainder);
+      size = remainder.size();
+      std::memmove(output.data(), remainder.data(), size);
+    } else if (result > 0) {
       size += result;
     } else if (!SSL_want_read(session_.get()) || !input_.empty()) {
       return make_error(ErrorCode::kUnavailable, "TLS decryption failed: {}", take_tls_error());

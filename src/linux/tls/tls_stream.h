@@ -8,6 +8,7 @@
 
 #include "base/buffer.h"
 #include "base/error.h"
+#include "runtime/network.h"
 
 namespace flowdisk {
 
@@ -36,8 +37,10 @@ class TlsStream {
   /// bytes, and `output` has `kMaxRecordOverhead` more.
   Result<size_t> encrypt(ByteSpan plaintext, std::span<std::byte> output);
   /// Consumes all of `ciphertext` and returns the size of the plaintext of the records that it
-  /// completes. `output` has `kMaxRecordBytes` more bytes than `ciphertext`.
-  Result<size_t> decrypt(ByteSpan ciphertext, std::span<std::byte> output);
+  /// completes. `output` has `kMaxRecordBytes` more bytes than `ciphertext`. An optional `decoder`
+  /// gets each record while that is in the cache, and `output` only the bytes that it leaves.
+  Result<size_t> decrypt(ByteSpan ciphertext, std::span<std::byte> output,
+                         StreamDecoder* decoder = nullptr);
 
  private:
   static const BIO_METHOD* get_transport_method();

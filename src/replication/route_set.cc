@@ -8,6 +8,7 @@
 #include "protocol/connection_class.h"
 #include "protocol/lease.h"
 
+#include "base/knobs.h"
 namespace flowdisk {
 namespace {
 
@@ -163,7 +164,7 @@ void RouteSet::update_preferred_path() {
   for (const Route& route : routes_) {
     request_count += route.request_count > 0 && !is_throttled(route) ? route.request_count : 0;
   }
-  if (request_count < kMinMultipathRequestCount) {
+  if (request_count < kMinMultipathRequestCount || get_knob(21, 0)) {
     preferred_path_ = home_path_;
   } else {
     preferred_path_ = (preferred_path_ + 1) % kMaxPathCount;

@@ -4,6 +4,8 @@
 #include <spdlog/spdlog.h>
 
 #include <system_error>
+#include <immintrin.h>
+#include "base/knobs.h"
 
 namespace flowdisk {
 namespace {
@@ -14,14 +16,14 @@ constexpr Duration kThreadRetryDelay = 60s;
 
 TransferExecutor::TransferExecutor(LinuxLoop& loop, uint32_t max_thread_count,
                                    OffloadThreshold threshold)
-    : loop_(loop), max_thread_count_(max_thread_count), threshold_(threshold) {}
+    : loop_(loop), max_thread_count_(max_thread_count), threshold_(threshold), base_(threshold), is_host_(threshold.utilization > 0.9) {}
 
 TransferExecutor::~TransferExecutor() {
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
   }
-  wake_condition_.notify_all();
+  for (auto* idle : idle_) idle->condition.notify_one();
   for (std::thread& thread : threads_) {
     thread.join();
   }
@@ -51,6 +53,10 @@ void TransferExecutor::schedule_flush() {
 
 void TransferExecutor::flush() {
   is_flush_scheduled_ = false;
+  const int o = is_host_ ? 0 : 10;
+  threshold_.utilization = get_knob(o, base_.utilization * 100) / 100.0;
+  threshold_.transfer_duration = get_knob(o + 1, base_.transfer_duration / 1us) * 1us;
+  threshold_.batch_duration = get_knob(o + 2, base_.batch_duration / 1us) * 1us;
   run_batch(sends_);
   run_surplus_slice();
 }
@@ -105,7 +111,7 @@ bool TransferExecutor::is_loop_overloaded(const Batch& transfers) const {
   for (const auto& transfer : transfers) {
     batch_duration += transfer->expected_duration_;
   }
-  return max_thread_count_ > 0 && batch_duration >= threshold_.batch_duration &&
+  return get_knob(is_host_ ? 4 : 14, max_thread_count_) > 0 && batch_duration >= threshold_.batch_duration &&
          loop_.should_offload(threshold_.utilization);
 }
 
@@ -150,7 +156,8 @@ void TransferExecutor::offload_transfers() {
     queued_duration_ += transfer->expected_duration_;
     (transfer->is_surplus_ ? surplus_queue_ : queue_).push_back(std::move(transfer));
   }
-  wake_thread_if_needed(lock);
+  if (has_spinner_) lock.unlock(); else wake_thread_if_needed(lock);
+  ++offload_count_;
   offloaded_batch_.clear();
 }
 
@@ -181,26 +188,43 @@ bool TransferExecutor::try_start_thread() {
 
 void TransferExecutor::wake_thread_if_needed(std::unique_lock<std::mutex>& lock) {
   const bool is_needed = !(queue_.empty() && surplus_queue_.empty()) &&
-                         running_thread_count_ < max_thread_count_ &&
-                         queued_duration_ >= running_thread_count_ * threshold_.batch_duration / 2;
+                         (int)running_thread_count_ < get_knob(is_host_ ? 4 : 14, max_thread_count_) &&
+                         queued_duration_ >= running_thread_count_ * get_knob(is_host_ ? 5 : 15, 50) * 1us;
   const bool is_wake_needed = is_needed && running_thread_count_ < threads_.size();
   running_thread_count_ += is_wake_needed;
-  pending_wake_count_ += is_wake_needed;
+  Idle* woken = nullptr;
+  if (is_wake_needed) {
+    if (get_knob(9, 1)) { woken = idle_.back(); idle_.pop_back(); } else { woken = idle_.front(); idle_.pop_front(); }
+    woken->is_woken = true;
+  }
   if (is_needed && !is_wake_needed) {
     try_start_thread();
   }
   lock.unlock();
   if (is_wake_needed) {
-    wake_condition_.notify_one();
+    woken->condition.notify_one();
   }
 }
 
 TransferExecutor::Batch TransferExecutor::take_transfers() {
   std::unique_lock lock(mutex_);
+  if (const int spin = get_knob(is_host_ ? 3 : 13, 0); spin > 0 && !has_spinner_) {
+    const auto end = std::chrono::steady_clock::now() + spin * 1us;
+    has_spinner_ = true;
+    while (queue_.empty() && surplus_queue_.empty() && std::chrono::steady_clock::now() < end) {
+      const uint64_t count = offload_count_;
+      lock.unlock();
+      while (offload_count_ == count && std::chrono::steady_clock::now() < end) _mm_pause();
+      lock.lock();
+    }
+    has_spinner_ = false;
+  }
   while (queue_.empty() && surplus_queue_.empty() && !is_stopping_) {
     --running_thread_count_;
-    wake_condition_.wait(lock, [this] { return pending_wake_count_ > 0 || is_stopping_; });
-    --pending_wake_count_;
+    thread_local Idle& idle = *new Idle;
+    idle.is_woken = false;
+    idle_.push_back(&idle);
+    idle.condition.wait(lock, [this] { return idle.is_woken || is_stopping_; });
   }
   Batch transfers;
   if (is_stopping_) {
@@ -208,7 +232,7 @@ TransferExecutor::Batch TransferExecutor::take_transfers() {
   }
   Duration duration{};
   Queue& queue = queue_.empty() ? surplus_queue_ : queue_;
-  while (!queue.empty() && duration <= threshold_.batch_duration / 2) {
+  while (!queue.empty() && duration <= get_knob(is_host_ ? 6 : 16, 50) * 1us) {
     duration += queue.front()->expected_duration_;
     transfers.push_back(std::move(queue.front()));
     queue.pop_front();

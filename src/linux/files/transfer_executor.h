@@ -87,7 +87,10 @@ class TransferExecutor {
 
   LinuxLoop& loop_;
   const uint32_t max_thread_count_;
-  const OffloadThreshold threshold_;
+  OffloadThreshold threshold_, base_;
+  bool is_host_;
+  bool has_spinner_ = false;
+  std::atomic<uint64_t> offload_count_ = 0;
   std::unique_ptr<TransferBuffers> buffers_ = std::make_unique_for_overwrite<TransferBuffers>();
   Batch receives_;
   Batch sends_;
@@ -105,7 +108,8 @@ class TransferExecutor {
   Lifetime lifetime_;
 
   std::mutex mutex_;
-  std::condition_variable wake_condition_;
+  struct Idle { std::condition_variable condition; bool is_woken = false; };
+  std::deque<Idle*> idle_;
   Queue queue_;
   /// Threads take from here only while `queue_` is empty.
   Queue surplus_queue_;
@@ -113,7 +117,6 @@ class TransferExecutor {
   Duration queued_duration_{};
   /// Includes the threads that have been woken and do not run yet.
   uint32_t running_thread_count_ = 0;
-  uint32_t pending_wake_count_ = 0;
   bool is_stopping_ = false;
   std::chrono::steady_clock::time_point next_thread_time_;
   std::vector<std::thread> threads_;

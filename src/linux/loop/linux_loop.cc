@@ -13,6 +13,7 @@
 #include <random>
 
 #include "base/checksum.h"
+#include "base/knobs.h"
 #include "linux/file_descriptor.h"
 #include "linux/loop/contention_meter.h"
 #include "linux/loop/ring.h"
@@ -137,7 +138,7 @@ class UringLoop final : public LinuxLoop {
       next_sample_time_ = utilization_time_ + ContentionMeter::kSampleInterval;
       contention_.record_sample(read_thread_times(busy_time_));
     }
-    return min_utilization == 0 || !contention_.is_contended();
+    return min_utilization == 0 || get_knob(20, 0) || !contention_.is_contended();
   }
 
   Duration get_busy_time() override {

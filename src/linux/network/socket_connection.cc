@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include "base/knobs.h"
 #include "linux/loop/ring.h"
 #include "linux/network/socket_address.h"
 
@@ -77,7 +78,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     bool choose_offload(bool is_loop_overloaded) override {
       // Unencrypted receives gain no throughput on I/O threads (journal/io-threads.md).
       if (!stream.transport_->is_encrypted()) {
-        return false;
+        return is_loop_overloaded && get_knob(7, 0);
       }
       decoder = stream.get_handler().get_decoder();
       return is_loop_overloaded || stream.is_tls_in_use(stream.send_state_);
@@ -85,10 +86,12 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     void run(TransferBuffers& buffers, bool is_offloaded) override {
       for (int batch_count = 1;; ++batch_count) {
         Result<ReceivedBytes>& received =
-            result.emplace(stream.transport_->receive(buffers, decoder.get()));
+            result.emplace(stream.transport_->receive(buffers, get_knob(8, 1) ? decoder.get() : nullptr));
+ if (received && decoder && is_offloaded) decoder->consume(received->plaintext);
         if (!received || !is_offloaded) {
           return;
         }
+        if (stream.is_local_) return;
         storage = Buffer::copy_from(received->plaintext);
         received->plaintext = storage.span();
         if (!storage.empty() || !received->may_have_more || batch_count == kOffloadedBatchCount) {

@@ -23,7 +23,6 @@
 #include "linux/files/file_operations.h"
 #include "linux/files/file_storage.h"
 #include "linux/files/state_file.h"
-#include "linux/loop/heap_trimmer.h"
 #include "linux/loop/memory_limit.h"
 #include "linux/network/path_fault_network.h"
 #include "linux/network/peer_process.h"
@@ -34,6 +33,7 @@
 #include "node/background_log.h"
 #include "node/etcd_member.h"
 #include "node/guest_files.h"
+#include "node/heap_trimmer.h"
 #include "node/injected_faults.h"
 #include "node/node_prober.h"
 #include "node/orphaned_guests.h"
@@ -424,11 +424,7 @@ class NodeProcess {
           get_control_socket_path(config_),
           [&](std::unique_ptr<Connection>) { apply_faults(load_injected_faults(config_)); }));
     }
-    // A server's heap is mostly its index, and inspecting it would delay requests.
-    std::optional<HeapTrimmer> heap_trimmer;
-    if (self_.role != NodeRole::kServer) {
-      heap_trimmer.emplace(*loop_);
-    }
+    HeapTrimmer heap_trimmer(*loop_);
     spdlog::info("started as {}", get_role_name(self_.role));
     // Follows the `Timer::start_soon` in which an agent restores its exports.
     Timer readiness_timer(*loop_, [this] {

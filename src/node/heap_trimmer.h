@@ -5,16 +5,14 @@
 namespace flowdisk {
 
 /// Returns free heap memory to the kernel once it has stayed unused for several seconds. By itself,
-/// the C library returns only what lies above the last allocated block.
+/// jemalloc does so only while the process allocates.
 class HeapTrimmer {
  public:
   explicit HeapTrimmer(EventLoop& loop);
 
  private:
-  void check_heap();
+  void trim_heap();
 
-  /// Of the consecutive checks that found unused memory.
-  int excess_count_ = 0;
   Timer timer_;
 };
 

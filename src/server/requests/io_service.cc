@@ -156,6 +156,7 @@ class IoService::Job final : public PinnedJob {
   }
 
   void start(Task on_done) override {
+    service_.arrived_ranges_.resize(0);
     if (request_.operation == Operation::kWrite && data_.empty()) {
       status_ = IoStatus::kCreditGranted;
       return on_done();
@@ -454,6 +455,7 @@ Result<> IoService::handle_request(const std::shared_ptr<InboundConnection>& con
   Result<> valid =
       validate_request(*request, frame.payload.data.size(), context_.maps.get_map().groups_size());
   if (valid) {
+    prefetch_index(*request);
     admit_job(std::make_unique<Job>(*this, connection, *request, std::move(frame.payload.data)));
   }
   return valid;
@@ -487,6 +489,14 @@ bool IoService::check_etcd_lease(Time time, Time start_time) {
                           });
   }
   return false;
+}
+
+void IoService::prefetch_index(const IoRequest& request) {
+  arrived_ranges_.push_back({request.group, request.disk, {request.offset, request.length}});
+  if (arrived_ranges_.size() == kPrefetchCount) {
+    context_.store.prefetch_index(arrived_ranges_);
+    arrived_ranges_.resize(0);
+  }
 }
 
 void IoService::admit_job(std::unique_ptr<Job> job) {

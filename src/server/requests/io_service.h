@@ -40,6 +40,8 @@ class IoService {
 
   /// Like `PeerMonitor::check_read_lease`, with etcd as the only other member.
   bool check_etcd_lease(Time time, Time start_time);
+  /// A burst of requests starts together, and each would wait for its own cache misses.
+  void prefetch_index(const IoRequest& request);
   void admit_job(std::unique_ptr<Job> job);
   IoStatus check_request(const IoRequest& request, const std::string& host_name);
 
@@ -53,6 +55,8 @@ class IoService {
   EpochActivator activator_{context_};
   TombstoneMerger tombstone_merger_{context_};
   TombstoneSweeper tombstone_sweeper_{context_, monitor_.get_links()};
+  /// Of the requests that have arrived since the latest start of a job or prefetch.
+  absl::InlinedVector<StoredRange, kPrefetchCount> arrived_ranges_;
   bool is_confirming_map_ = false;
   std::vector<std::unique_ptr<Job>> reads_without_lease_;
   std::list<std::unique_ptr<Job>> merged_reads_;

@@ -130,6 +130,10 @@ class UringLoop final : public LinuxLoop {
   void add_flush_task(Task task) override { flush_tasks_.push_back(std::move(task)); }
 
   bool should_offload(double min_utilization) override {
+    static const bool kForcesOffload = std::getenv("FD_OFFLOAD") != nullptr;
+    if (kForcesOffload) {
+      return true;
+    }
     if (utilization_ < min_utilization) {
       return false;
     }

@@ -1,5 +1,6 @@
 #include "node/node_process.h"
 
+#include <gperftools/malloc_extension.h>
 #include <openssl/rand.h>
 #include <pthread.h>
 #include <spdlog/cfg/env.h>
@@ -23,7 +24,6 @@
 #include "linux/files/file_operations.h"
 #include "linux/files/file_storage.h"
 #include "linux/files/state_file.h"
-#include "linux/loop/heap_trimmer.h"
 #include "linux/loop/memory_limit.h"
 #include "linux/network/path_fault_network.h"
 #include "linux/network/peer_process.h"
@@ -34,6 +34,7 @@
 #include "node/background_log.h"
 #include "node/etcd_member.h"
 #include "node/guest_files.h"
+#include "node/heap_trimmer.h"
 #include "node/injected_faults.h"
 #include "node/node_prober.h"
 #include "node/orphaned_guests.h"
@@ -91,6 +92,10 @@ std::unique_ptr<SocketHolder> start_socket_holder(const NodeEntry& node) {
 /// A server starts threads under load, and RLIMIT_DATA and strict overcommit count their whole
 /// stacks. A few of the usual 8 MiB would take what `MemoryLimit` leaves to buffers and the index.
 constexpr size_t kServerStackBytes = kMiB;
+
+/// The free blocks that all threads cache together. The default of 32 MiB would take what
+/// `MemoryLimit` leaves to buffers and the index.
+constexpr size_t kThreadCacheBytes = 4 * kMiB;
 
 void set_default_stack_bytes(size_t byte_count) {
   pthread_attr_t attributes;
@@ -419,7 +424,7 @@ class NodeProcess {
           get_control_socket_path(config_),
           [&](std::unique_ptr<Connection>) { apply_faults(load_injected_faults(config_)); }));
     }
-    // A server's heap is mostly its index, and inspecting it would delay requests.
+    // A server's heap is mostly its index, and releasing the rest would delay requests.
     std::optional<HeapTrimmer> heap_trimmer;
     if (self_.role != NodeRole::kServer) {
       heap_trimmer.emplace(*loop_);
@@ -467,6 +472,8 @@ class NodeProcess {
 void run_node(const NodeConfig& config) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.self.name));
   spdlog::cfg::load_env_levels();
+  MallocExtension::instance()->SetNumericProperty("tcmalloc.max_total_thread_cache_bytes",
+                                                  kThreadCacheBytes);
   switch (config.self.role) {
     case NodeRole::kEtcd:
       execute_etcd_member(config);

@@ -1,6 +1,6 @@
-#include "linux/loop/heap_trimmer.h"
+#include "node/heap_trimmer.h"
 
-#include <malloc.h>
+#include <gperftools/malloc_extension.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -28,8 +28,10 @@ bool has_excess_memory() {
   if (resident_bytes < kMinExcessBytes) {
     return false;
   }
-  const struct mallinfo2 heap = mallinfo2();
-  return resident_bytes > 2 * (heap.uordblks + heap.hblkhd) + kMinExcessBytes;
+  size_t allocated_bytes = 0;
+  MallocExtension::instance()->GetNumericProperty("generic.current_allocated_bytes",
+                                                  &allocated_bytes);
+  return resident_bytes > 2 * allocated_bytes + kMinExcessBytes;
 }
 
 }  // namespace
@@ -44,7 +46,7 @@ void HeapTrimmer::check_heap() {
   excess_count_ = has_excess_memory() ? excess_count_ + 1 : 0;
   if (excess_count_ == kMinExcessCount) {
     excess_count_ = 0;
-    malloc_trim(0);
+    MallocExtension::instance()->ReleaseFreeMemory();
   }
 }
 

@@ -5,7 +5,7 @@
 namespace flowdisk {
 
 /// Returns free heap memory to the kernel once it has stayed unused for several seconds. By itself,
-/// the C library returns only what lies above the last allocated block.
+/// the allocator returns it only in proportion to later deallocations.
 class HeapTrimmer {
  public:
   explicit HeapTrimmer(EventLoop& loop);

@@ -105,12 +105,12 @@ std::vector<uint64_t> PeerMonitor::list_sole_answered_incarnations() const {
   return incarnations;
 }
 
-bool PeerMonitor::check_read_lease(const pb::Group& group, Time time, Time start_time) {
+bool PeerMonitor::check_read_lease(std::span<const ServerId> partners, Time time, Time start_time) {
   const Time earliest_time = std::max(start_time, time - read_lease_);
   bool is_valid = true;
-  for (const pb::Member& member : group.members()) {
-    Peer& peer = peers_[member.server()];
-    if (member.server() != context_.maps.get_own_id() && peer.confirmation_time < earliest_time) {
+  for (const ServerId partner : partners) {
+    Peer& peer = peers_[partner];
+    if (peer.confirmation_time < earliest_time) {
       is_valid = false;
       // One extra heartbeat per peer is in flight at most.
       if (peer.request_time <= peer.confirmation_time) {

@@ -90,9 +90,9 @@ class PeerMonitor {
   void set_dropping_peer(std::optional<ServerId> peer) { dropping_peer_ = peer; }
   void set_parent(std::optional<ServerId> parent) { parent_ = parent; }
 
-  /// Returns true if no later owner can have written to `group` before `time`. Otherwise asks the
-  /// other members for a confirmation. None from before `start_time` counts.
-  bool check_read_lease(const pb::Group& group, Time time, Time start_time);
+  /// Returns true if no later owner can have written to a group before `time`. Otherwise asks its
+  /// other members, `partners`, for a confirmation. None from before `start_time` counts.
+  bool check_read_lease(std::span<const ServerId> partners, Time time, Time start_time);
   /// Records that the store's durable position now covers a host's write.
   void record_durable_write() { context_.positions.record_durable_write(); }
   /// Copies the known durable positions into `map`. Returns true if one has grown.

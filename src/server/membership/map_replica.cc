@@ -117,6 +117,7 @@ void MapReplica::offer_map(pb::ClusterMap map) {
   const bool has_server_changed = !map_ || !have_same_processes(*map_, map);
   own_id_ = *own_id;
   map_ = std::move(map);
+  ++adopted_count_;
   // A commit before the join would raise the durable position, and could hide a rollback.
   if (has_joined()) {
     store_.allow_writes();

@@ -36,6 +36,8 @@ class MapReplica {
   /// Returns true once a map names this server. The other queries require that.
   bool has_map() const { return map_.has_value(); }
   const pb::ClusterMap& get_map() const { return *map_; }
+  /// Grows whenever `get_map()` changes.
+  uint64_t get_adopted_count() const { return adopted_count_; }
   ServerId get_own_id() const { return own_id_; }
   const pb::ServerEntry& get_own_entry() const { return map_->servers(own_id_); }
   uint64_t get_incarnation() const { return incarnation_; }
@@ -85,6 +87,7 @@ class MapReplica {
   Callbacks callbacks_;
   const uint64_t incarnation_ = loop_.generate_random() | 1;
   std::optional<pb::ClusterMap> map_;
+  uint64_t adopted_count_ = 0;
   Epoch saved_epoch_ = 0;
   /// An earlier release may have stored writes of later group epochs than its saved map has.
   bool is_label_delayed_ = true;

@@ -3,7 +3,6 @@
 #include "base/safety_rule.h"
 #include "placement/merge.h"
 #include "placement/pool_version.h"
-#include "placement/unused_epoch.h"
 #include "protocol/session_codec.h"
 #include "server/device/index_access.h"
 #include "server/layers/request_layers.h"
@@ -116,12 +115,12 @@ class IoService::Job final : public PinnedJob {
     if (changes_data(request_.operation)) {
       return true;
     }
-    const pb::Group& group = service_.context_.maps.get_map().groups(request_.group);
+    const GroupSummary& group = service_.groups_.get_summary(request_.group);
     // No other member could report that a merge has replaced this server.
-    if (is_epoch_unused(group) && is_enforced(SafetyRule::kLeaseFromEtcd)) {
+    if (group.is_epoch_unused && is_enforced(SafetyRule::kLeaseFromEtcd)) {
       return service_.check_etcd_lease(arrival_time_, lease_start_time_);
     }
-    return service_.monitor_.check_read_lease(group, arrival_time_, lease_start_time_);
+    return service_.monitor_.check_read_lease(group.partners, arrival_time_, lease_start_time_);
   }
 
   JobTag create_tag() const {
@@ -138,7 +137,7 @@ class IoService::Job final : public PinnedJob {
   bool needs_other_servers() const {
     const MapReplica& maps = service_.context_.maps;
     return !changes_data(request_.operation) && !layers_.get_spans().empty() &&
-           maps.find_own_member(request_.group)->state() != pb::Member::COMPLETE &&
+           !service_.groups_.get_summary(request_.group).is_complete_member &&
            list_merged_servers(maps.get_map().groups(request_.group)).size() > 1;
   }
 
@@ -508,22 +507,22 @@ void IoService::admit_job(std::unique_ptr<Job> job) {
   }
 }
 
-IoStatus IoService::check_request(const IoRequest& request, const std::string& host_name) const {
+IoStatus IoService::check_request(const IoRequest& request, const std::string& host_name) {
   if (const IoStatus status = context_.access.check_request(request, host_name);
       status != IoStatus::kOk) {
     return status;
   }
-  const pb::Member* member = context_.maps.find_own_member(request.group);
-  if (member == nullptr ||
-      (context_.maps.get_map().groups(request.group).epoch() != request.group_epoch &&
-       is_enforced(SafetyRule::kCheckGroupEpoch))) {
+  const GroupSummary& group = groups_.get_summary(request.group);
+  if (!group.is_member ||
+      (group.epoch != request.group_epoch && is_enforced(SafetyRule::kCheckGroupEpoch))) {
     return IoStatus::kWrongEpoch;
   }
   const pb::ClusterMap& map = context_.maps.get_map();
-  const bool is_ready = member->state() == pb::Member::COMPLETE ||
+  const bool is_ready = group.is_complete_member ||
                         (planner_.has_copied_fences(request.group) &&
                          (changes_data(request.operation) ||
-                          can_serve_reads(map, map.groups(request.group), *member)));
+                          can_serve_reads(map, map.groups(request.group),
+                                          *context_.maps.find_own_member(request.group))));
   return is_ready && (get_layer(request.offset) == 0 || is_upgrade_finalized(map))
              ? IoStatus::kOk
              : IoStatus::kRetryLater;

@@ -11,6 +11,7 @@
 #include "server/health/peer_monitor.h"
 #include "server/membership/epoch_activator.h"
 #include "server/repair/repair_queue.h"
+#include "server/requests/group_table.h"
 #include "server/requests/inbound_connection.h"
 #include "server/requests/tombstone_merge.h"
 #include "server/space/tombstone_sweeper.h"
@@ -40,7 +41,7 @@ class IoService {
   /// Like `PeerMonitor::check_read_lease`, with etcd as the only other member.
   bool check_etcd_lease(Time time, Time start_time);
   void admit_job(std::unique_ptr<Job> job);
-  IoStatus check_request(const IoRequest& request, const std::string& host_name) const;
+  IoStatus check_request(const IoRequest& request, const std::string& host_name);
 
   const ServerContext context_;
   PeerMonitor& monitor_;
@@ -48,6 +49,7 @@ class IoService {
   RepairQueue& repairs_;
   /// Each disk's newest write in doubt that an earlier process has stored.
   const absl::flat_hash_map<DiskId, Version> recovered_versions_;
+  GroupTable groups_{context_.maps};
   EpochActivator activator_{context_};
   TombstoneMerger tombstone_merger_{context_};
   TombstoneSweeper tombstone_sweeper_{context_, monitor_.get_links()};

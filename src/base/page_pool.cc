@@ -19,7 +19,7 @@ constexpr size_t kMaxFreeBytes = 8 * kMiB;
 /// A size that is no longer used must not keep the pool full.
 constexpr size_t kOverflowsPerTrim = 1024;
 /// AddressSanitizer could not detect the use of a recycled buffer.
-constexpr bool kIsRecycling = !__has_feature(address_sanitizer);
+const bool kIsRecycling = std::getenv("FD_NO_POOL") == nullptr;
 
 struct alignas(64) FreeList {
   std::mutex mutex;
@@ -57,7 +57,10 @@ void free_pages(PooledPages* pages) {
 void release_pages(BufferAllocation* allocation) {
   auto* const pages = static_cast<PooledPages*>(allocation);
   Pool& pool = get_pool();
-  if (!kIsRecycling || pool.free_bytes >= kMaxFreeBytes) {
+  if (!kIsRecycling) {
+    return free_pages(pages);
+  }
+  if (pool.free_bytes >= kMaxFreeBytes) {
     if (++pool.overflow_count % kOverflowsPerTrim == 0) {
       trim_page_pool();
     }
@@ -81,7 +84,8 @@ PooledPages* try_allocate_pages(size_t size, size_t alignment) {
   }
   Pool& pool = get_pool();
   FreeList& list = pool.get_list(page_count, is_aligned);
-  if (const std::lock_guard lock(list.mutex); !list.entries.empty()) {
+  if (!kIsRecycling) {
+  } else if (const std::lock_guard lock(list.mutex); !list.entries.empty()) {
     PooledPages* const pages = list.entries.back();
     list.entries.pop_back();
     list.unused_count = std::min(list.unused_count, list.entries.size());

@@ -473,7 +473,7 @@ void run_node(const NodeConfig& config) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(config.self.name));
   spdlog::cfg::load_env_levels();
   MallocExtension::instance()->SetNumericProperty("tcmalloc.max_total_thread_cache_bytes",
-                                                  kThreadCacheBytes);
+                                                  std::getenv("FD_BIG_CACHE") ? 32 * kMiB : kThreadCacheBytes);
   switch (config.self.role) {
     case NodeRole::kEtcd:
       execute_etcd_member(config);

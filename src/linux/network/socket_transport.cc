@@ -1,5 +1,7 @@
 #include "linux/network/socket_transport.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -123,6 +125,11 @@ Result<size_t> SocketTransport::write_vectors(std::span<iovec> vectors) const {
   message.msg_iovlen = vectors.size();
   const ssize_t size = socket_.recorder ? socket_.recorder->send_vectors(vectors)
                                         : sendmsg(get_descriptor(), &message, MSG_NOSIGNAL);
+  static const bool kDelaysAcks = std::getenv("FD_DELAY_ACK") != nullptr;
+  if (kDelaysAcks && size > 0) {
+    const int value = 0;
+    setsockopt(get_descriptor(), IPPROTO_TCP, TCP_QUICKACK, &value, sizeof(value));
+  }
   if (size < 0 && errno != EAGAIN) {
     const Error error = make_socket_error(errno, "cannot send to", socket_.address);
     shutdown(get_descriptor(), SHUT_RDWR);

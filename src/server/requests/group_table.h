@@ -9,7 +9,7 @@
 
 namespace flowdisk {
 
-struct alignas(64) GroupSummary {
+struct alignas(64) LocalGroup {
   Epoch epoch = 0;
   /// These two are false unless `MapReplica::find_own_member` has a result.
   bool is_member = false;
@@ -24,21 +24,21 @@ class GroupTable {
   explicit GroupTable(const MapReplica& maps) : maps_(maps) {}
 
   /// `group` is in the current map. The result is valid until the map changes.
-  const GroupSummary& get_summary(GroupId group) {
+  const LocalGroup& get_group(GroupId group) {
     if (map_count_ != maps_.get_adopted_count()) {
-      summarize_map();
+      load_map();
     }
-    FLOWDISK_CHECK(group < summaries_.size());
-    return summaries_[group];
+    FLOWDISK_CHECK(group < groups_.size());
+    return groups_[group];
   }
 
  private:
-  void summarize_map();
+  void load_map();
 
   const MapReplica& maps_;
-  /// `MapReplica::get_adopted_count` of `summaries_`.
+  /// `MapReplica::get_adopted_count` of `groups_`.
   uint64_t map_count_ = 0;
-  std::vector<GroupSummary> summaries_;
+  std::vector<LocalGroup> groups_;
 };
 
 }  // namespace flowdisk

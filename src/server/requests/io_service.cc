@@ -115,7 +115,7 @@ class IoService::Job final : public PinnedJob {
     if (changes_data(request_.operation)) {
       return true;
     }
-    const GroupSummary& group = service_.groups_.get_summary(request_.group);
+    const LocalGroup& group = service_.groups_.get_group(request_.group);
     // No other member could report that a merge has replaced this server.
     if (group.is_epoch_unused && is_enforced(SafetyRule::kLeaseFromEtcd)) {
       return service_.check_etcd_lease(arrival_time_, lease_start_time_);
@@ -137,7 +137,7 @@ class IoService::Job final : public PinnedJob {
   bool needs_other_servers() const {
     const MapReplica& maps = service_.context_.maps;
     return !changes_data(request_.operation) && !layers_.get_spans().empty() &&
-           !service_.groups_.get_summary(request_.group).is_complete_member &&
+           !service_.groups_.get_group(request_.group).is_complete_member &&
            list_merged_servers(maps.get_map().groups(request_.group)).size() > 1;
   }
 
@@ -512,7 +512,7 @@ IoStatus IoService::check_request(const IoRequest& request, const std::string& h
       status != IoStatus::kOk) {
     return status;
   }
-  const GroupSummary& group = groups_.get_summary(request.group);
+  const LocalGroup& group = groups_.get_group(request.group);
   if (!group.is_member ||
       (group.epoch != request.group_epoch && is_enforced(SafetyRule::kCheckGroupEpoch))) {
     return IoStatus::kWrongEpoch;

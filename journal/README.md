@@ -6,14 +6,17 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 
 ## Design decisions
 
+- [What limits an agent, and the comparison with Ceph](agent-speed.md)
 - [Aggregated policies](aggregated-policies.md)
 - [The archived tree](archived-tree.md)
 - [The blocked writes of a migration's source lose no data](blocked-writes-of-a-revoked-source.md)
 - [Rate control that cannot collapse](bounded-rate-control.md)
 - [Work for many disks at once](bulk-work.md)
 - [A catch-up that follows the missed writes](catch-up-journal.md)
+- [Checkpoints and starts with 12,000 disks and 92 TB](checkpoint-steps.md)
 - [Edits of the cluster file](cluster-file-edits.md)
 - [A host's cost does not depend on the number of servers (GROW-1)](connection-cost.md)
+- [Format 2 as the default, and the conversion of existing stores](converting-stores.md)
 - [What the fixes of 0.2.1 cost together](cost-of-the-fixes.md)
 - [Speed of the data path](data-path-speed.md)
 - [Configuration, packaging and the local cluster](deployment.md)
@@ -24,7 +27,9 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [One slow etcd request failed `cluster up`](etcd-timeout-at-cluster-up.md)
 - [A new etcd cluster token for each bootstrap](etcd-token.md)
 - [The identity of an export](export-identity.md)
+- [The speed of an incremental export](export-speed.md)
 - [Where the time of a failover went](failover-stalls.md)
+- [A joining member copies only the fences that differ](fence-digests.md)
 - [Upgrades that can be undone, and certificates that renew in place](finalizing-upgrades.md)
 - [Format 1 on the code of format 2](first-format-on-shared-code.md)
 - [Why 107,100 seeds missed the loss through shedding](forgotten-substitutes.md)
@@ -34,13 +39,16 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The default group count follows the servers](group-count.md)
 - [The index on the device](index-on-the-device.md)
 - [Pins: a server on an index that is not in memory](index-pins.md)
+- [The index is charged when a sector is allocated (GROW-6, SPACE-8, SPACE-33)](index-space-at-allocation.md)
 - [I/O threads around one logic thread](io-threads.md)
 - [Revoking keys](key-revocation.md)
 - [192 servers](large-pools.md)
 - [Latency histograms and the diagnosis of a disk](latency-histograms.md)
 - [Layers: the data plane of snapshots and clones](layers.md)
 - [Leaves at full size](leaves-at-full-size.md)
+- [A slow server leaves and returns by quarters of its groups](leaves-by-quarters.md)
 - [A path that a stored domain can keep](libvirt-hook.md)
+- [One ledger for an aggregated limit](limit-ledger.md)
 - [The limiter](limiter.md)
 - [Live migration](live-migration.md)
 - [The load generator and the checker](load-generator.md)
@@ -52,9 +60,11 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [A larger margin, a floor that yields, and the eviction of late devices](margin-floor-and-late-devices.md)
 - [Media errors](media-errors.md)
 - [One server plans membership from everybody's reports](membership-from-reports.md)
+- [A small commit is written twice at once](mirrored-commits.md)
 - [A node that misses a finalization](missed-finalization.md)
 - [Only 0.2.1 runs beside this release](mixed-releases.md)
 - [NBD reconnects](nbd-reconnect.md)
+- [Driving the pool from OpenStack](openstack.md)
 - [Order the replies of overlapping writes, not their execution](ordered-replies.md)
 - [Measuring the pauses of a server](pause-measurement.md)
 - [Placement follows capacity](placement-by-capacity.md)
@@ -71,15 +81,18 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Overload, starvation and write skew](qos-overload-and-skew.md)
 - [Trim, write-zeroes and block status](range-requests.md)
 - [Rate control of release d64d0fd, as measured](rate-control-at-d64d0fd.md)
+- [The constants of rate control](rate-control-constants.md)
 - [What each mechanism of rate control gains](rate-control-removals.md)
 - [Reads beside servers that run in bursts: neither hedging nor other steering pays](read-steering.md)
 - [Overwrites in a full pool, and room for a rebuild](rebuild-reserve.md)
 - [Recoverable deletion, and who changed a disk](recoverable-deletion.md)
 - [A store with damage in every segment refused its repairs](repairs-in-an-exhausted-log.md)
 - [Where the replication protocol departs from the starting design](replication-protocol.md)
+- [Reserved space](reserved-space.md)
 - [Retained versions, and the damaged last commit](retained-versions.md)
 - [Format 2 for new pools](second-format-for-new-pools.md)
 - [A selfish tenant and one failure](selfish-tenants.md)
+- [The logic thread after format 2: a flat table stays, allocators and prefetching do not](server-allocator-and-prefetch.md)
 - [Data bytes leave the server's logic thread](server-speed.md)
 - [The simulated Unix socket hid its peer's close](simulated-socket-hid-a-close.md)
 - [What the simulator found](simulator-findings.md)
@@ -89,7 +102,9 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The control plane of snapshots](snapshot-catalog.md)
 - [Layers on the servers: the port from the archive](snapshot-port-servers.md)
 - [Porting the control plane of snapshots](snapshot-port.md)
+- [Releasing snapshots](snapshot-release.md)
 - [Speed after the new rate control](speed-after-rate-control.md)
+- [Stalls of many writers on unequal servers](stalls-on-unequal-servers.md)
 - [The store's index and its restart time](store-index-and-restart.md)
 - [Store layout: log, copy-on-write, or both](store-layout.md)
 - [A store's pool and server](store-owner.md)
@@ -104,6 +119,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [A vhost-user-blk client for the load generator and the audit](vhost-user-client.md)
 - [vhost-user-blk](vhost-user.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Zipf writers beside slow devices, on idle cores](zipf-writers-beside-slow-devices.md)
 
 ## Reviews and test runs
 
@@ -112,11 +128,13 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Cases without a fix](cases-without-a-fix.md)
 - [Earlier runs on many machines](earlier-runs-on-many-machines.md)
 - [Exceptions to the promises, and contradictions between the documents](exceptions-to-the-promises.md)
+- [Independent runs after 3b422945](independent-runs-after-3b422945.md)
 - [Independent runs against the features of 0.3.0](independent-runs-of-0.3.0.md)
 - [Verdicts on the faults that were known but not shown on processes](known-but-not-shown.md)
 - [Causes of the open bugs that were found after the first list](open-finds.md)
 - [Review of the checks that changed after d64d0fd](review-of-changed-checks.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
+- [Review of the checks and assumptions that changed after 3b422945](review-of-checks-after-3b422945.md)
 - [Review of the checks that changed after f2b0da5](review-of-checks-in-0.3.0.md)
 - [Review of the fixes for data loss and outages](review-of-safety-fixes.md)
 - [Review of the assumptions that three fixes added to the fault model](review-of-the-fault-model.md)
@@ -155,7 +173,9 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-20: After a loss that 0.2.0 accepted, an old copy replaced acknowledged zeros](STALE-20-old-copy-after-unrecorded-loss.md)
 - [STALE-21: The replay log ended with the agent or the attachment](STALE-21-replay-log-ends-with-agent.md)
 - [STALE-22: The replay log ended with the leading manager, and in four other ways](STALE-22-replay-log-ends-with-leader.md)
+- [STALE-23: A host that kept its power lost writes from its replay log](STALE-23-replay-log-losses.md)
 - [STALE-24: a partial fix that broke two rate tests](STALE-24-partial-fix-not-landed.md)
+- [STALE-24: An idle host did not notice that an earlier write was at risk](STALE-24-unnoticed-failure-of-an-earlier-write.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair
@@ -311,6 +331,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [VM-54: a restart of the agent returned a lost write access](VM-54-write-access.md)
 - [VM-55, VM-56: vhost-user's size limits kept guests from booting](VM-55-driver-limits.md)
 - [VM-58: a repeated read returned a write that had no reply](VM-58-overtaken-read.md)
+- [VM-59: NBD clients whose process the agent cannot identify](VM-59-unidentified-clients.md)
 
 ### LIMIT: limits
 
@@ -353,6 +374,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-29: windows miss after the eviction of a slow server](QOS-29-misses-after-an-eviction.md)
 - [QOS-31: a low first estimate of a device stays](QOS-31-low-first-estimate.md)
 - [QOS-32: an idle server with a very slow CPU is evicted beside a hot disk (open)](QOS-32-idle-server-looks-late.md)
+- [QOS-34: a server with slow writes limits a disk with hot blocks (open)](QOS-34-late-server-and-hot-blocks.md)
 
 ### SPACE: space
 
@@ -363,7 +385,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [SPACE-5: a thread limit or ENOMEM ended a node](SPACE-5-thread-limit.md)
 - [SPACE-6: a returning server looked empty](SPACE-6-returning-server.md)
 - [SPACE-7: the upgrade of a well-filled 6332a21 pool](SPACE-7-upgrade-of-filled-pool.md)
-- [SPACE-8: small overwrites stall a full pool (open)](SPACE-8-small-overwrites.md)
+- [SPACE-8: small overwrites stall a full pool (open in format 1)](SPACE-8-small-overwrites.md)
 - [SPACE-9: the drain of a stopped server](SPACE-9-drain-of-stopped-server.md)
 - [SPACE-10: a drain or an addition made the pool full](SPACE-10-change-fills-pool.md)
 - [SPACE-11: the drain's check ignored failure domains](SPACE-11-drain-ignores-domains.md)
@@ -386,9 +408,10 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [SPACE-32: a returning server gave its group to a holder without room](SPACE-32-returned-group-overfills-its-holder.md)
 - [SPACE-33: a checkpoint stalled all disks (partly fixed)](SPACE-33-checkpoint-stall.md)
 - [SPACE-34: A server with less memory made the pool full](SPACE-34-server-with-less-memory.md)
-- [SPACE-35: A returning server refused new data (partly fixed)](SPACE-35-outdated-copies-refuse-data.md)
+- [SPACE-35: A returning server refused new data](SPACE-35-outdated-copies-refuse-data.md)
 - [SPACE-36: The purger asked only the last full server](SPACE-36-purger-asks-one-server.md)
 - [SPACE-37: Overwrites during a checkpoint deadlocked a store](SPACE-37-pinned-garbage.md)
+- [SPACE-39 and SPACE-40: A move within a machine leaves both copies there (one is open)](SPACE-39-move-within-a-machine.md)
 
 ### GROW: growth
 
@@ -486,3 +509,4 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [ADMIN-59: etcd's lasting refusals were reported as silence](ADMIN-59-etcd-refusals.md)
 - [ADMIN-60: a disk whose writes all failed had status `ok`](ADMIN-60-failed-requests.md)
 - [ADMIN-61: a rate option took a disk out of its aggregated policy](ADMIN-61-rate-leaves-aggregated-policy.md)
+- [ADMIN-64: One stalled write made a starting server take 24 GB](ADMIN-64-first-latency-sample.md)

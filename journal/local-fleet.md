@@ -63,6 +63,73 @@ Most of those runs of misses are in the exemption after the server's kill. The f
 In the run that met 89.5%, the hypervisor took 5 to 9% from the server's kill on, and the paced disks never made up their backlog.
 Each 99.99 of the second row is two windows of one disk, at 99.5 and 99.9% of what they owed: one in the second after the paths' loss, and one at 69.6 s without a fault.
 
+## Runs before release 0.3.0
+
+These are all the runs that were made. 9640baad and 629ae293 have the same programs, and each ran on its own machine. No older commit alternated with them, so a difference from the figures above may be the machine's.
+
+| `local-fleet.toml`, 9640baad | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| stolen; CPU time used, s | 85; 2,110 | 27; 2,160 | 12; 2,156 |
+| windows met, of 18,779 | **11,319** | **18,740** | 18,779 |
+| exempt windows met, of 6,450 | 1,512 | 6,126 | 6,341 |
+| utilization, % | **90.6** | 96.8 | 98.1 |
+| backups, units/s | 1,976 | 5,245 | 5,827 |
+| payment disks' p50; p99, ms | 181; 1,842 | 4.7; 115 | 3.4; 80 |
+| longest stall, s | 7.58 | 7.30 | 7.28 |
+| reserved disks' stall after the paths' loss; the server's kill, s | 0.58; 0.57 | 0.74; 0.51 | 0.48; 0.72 |
+| runs of misses with an event | **96 of 97** | 26 of 26 | 15 of 15 |
+| sectors read, in millions; P1 to P3 held in each run | 56 | 59 | 60 |
+
+The results follow the stolen time, but 85 s cost far more than 65 s did at 80cdd2b. The runs were not profiled, so a higher CPU cost per unit is not excluded.
+The miss without an event was that of `settlement-2` on `host-35`, a redirected host, from 48.6 to 53.6 s, which is in the exemption after the server's kill. It was not traced.
+In run 2, the worst window had 97.2% of what it owed and ended at 15.6 s, before any fault.
+
+Each round of 629ae293 ran the following three commands in order.
+
+| | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| **`fleet_start.py` with `large-pool.toml`:** stolen, s | 15 | 131 | 16 |
+| ready; attached; every host has written, s | 13.4; 13.8; 16.6 | 20.0; 20.5; 23.1 | 16.6; 17.1; 19.2 |
+| idle cores: all; servers; etcd | 9.46; 7.47; 1.73 | 9.72; 7.72; 1.73 | 9.23; 7.32; 1.67 |
+| recovery from a kill of all processes, s | **13.8** | **16.1** | 9.9 |
+| **`flowdisk-load run` with `large-pool.toml`:** stolen, s | 61 | 179 | 6 |
+| reserved disks' stall at the freeze of 12 servers, s | 2.24 | 2.38 | 2.06 |
+| proposals of evictions, including the start | 12 | 12 | 12 |
+| longest time with degraded groups, s | 4.3 | 5.2 | 4.1 |
+| windows met, of 1,240; exempt ones, of 5,600 | 1,240; 4,176 | 1,240; 3,902 | 1,240; 4,638 |
+| runs of misses with an event | 40 of 40 | 41 of 41 | 40 of 40 |
+| **`fleet_start.py` with `local-fleet.toml`:** stolen, s | 26 | 28 | 0.5 |
+| ready; attached; every host has written, s | 4.5; 12.0; 15.7 | 5.7; 13.4; 17.3 | 5.6; 11.9; 15.2 |
+| idle cores: all; hosts; servers | **2.07**; 0.90; 0.59 | **2.05**; 0.89; 0.57 | 1.85; 0.82; 0.51 |
+| recovery from a kill of all processes, s | 8.9 | 5.5 | 5.3 |
+
+- **192 servers miss the 10 s for a recovery in two of three runs.** Stolen time does not explain it: rounds 1 and 3 had the same. It was not traced.
+- "Ready" is the duration of `cluster up`, which also accepts degraded groups 20 s after it has started the last node. The 20.0 s include the configuration and the starts, so they ended before that timeout.
+- The stall at the loss of a domain is longer than the 1.58 and 1.69 s of [two earlier runs](large-pools.md#measurements).
+- The idle pool of 400 hosts took 1.54 to 1.64 cores at [a3f550f](connection-cost.md).
+
+`fleet_start.py` turns every key of `[cluster]` into an option of `cluster up`, including the list `options`. This wrapper passed that list as arguments and counted the proposals of evictions, which were 0 in all twelve starts:
+
+```python
+import sys
+
+sys.path.insert(0, "benchmarks")
+import fleet_start
+
+original_control = fleet_start.Cluster.control
+
+
+def control_nodes(cluster, action, *nodes, options=(), **keywords):
+    if action in ("kill", "down"):
+        logs = [path.read_text(errors="replace") for path in cluster.directory.glob("logs/*.log")]
+        print("evictions before", action, sum(log.count("proposing to evict") for log in logs))
+    return original_control(cluster, action, *nodes, *options, **keywords)
+
+
+fleet_start.Cluster.control = control_nodes
+fleet_start.main()
+```
+
 ## Wrong guesses
 
 - "The machine is out of CPU time." A fifth of it was idle in the run that met 17%. `/proc/stat` hid that, because it counts a wait in io_uring as iowait.

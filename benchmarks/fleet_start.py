@@ -69,7 +69,9 @@ def measure_pool(cluster: Cluster, scenario: Path, figures: dict[str, object]) -
     def record_time(name: str) -> None:
         figures[name] = round(time.monotonic() - start_time, 1)
 
-    cluster.control("up", **tomllib.loads(scenario.read_text())["cluster"])
+    shape = tomllib.loads(scenario.read_text())["cluster"]
+    extra_options = shape.pop("options", [])
+    cluster.control("up", *extra_options, **shape)
     record_time("up_seconds")
     run_program(LOAD_PROGRAM, "provision", scenario, "--config", cluster.client_config)
     record_time("attached_seconds")

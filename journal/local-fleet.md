@@ -108,7 +108,7 @@ Each round of 629ae293 ran the following three commands in order.
 - The stall at the loss of a domain is longer than the 1.58 and 1.69 s of [two earlier runs](large-pools.md#measurements).
 - The idle pool of 400 hosts took 1.54 to 1.64 cores at [a3f550f](connection-cost.md).
 
-`fleet_start.py` turns every key of `[cluster]` into an option of `cluster up`, including the list `options`. This wrapper passed that list as arguments and counted the proposals of evictions, which were 0 in all twelve starts:
+`fleet_start.py`, which has been corrected since, turned every key of `[cluster]` into an option of `cluster up`, including the list `options`. This wrapper passed that list as arguments and counted the proposals of evictions, which were 0 in all twelve starts:
 
 ```python
 import sys

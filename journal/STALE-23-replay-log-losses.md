@@ -41,7 +41,7 @@ From reading. No CPU time was measured.
 
 - **A dropped write depends on the partner's restoration,** which has [exceptions](../docs/protocol.md#an-undetectable-rollback). In those, the reads wait for the partner and then return older data.
   This stays open: `FullReplayLog.LosesNoWriteWhosePartnerWasASubstitute` is the expected failure. A fix would make the servers take every newer version of that disk from any holder.
-- A host that has lost its memory and could save no state file gets its writes back only when it reaches a manager. P3 does not let it wait for one.
+- A host that has lost its memory and could save no state file gets its writes back only when it reaches a manager. P3 does not let it wait for one, so [the servers apply them](STALE-27-stored-log-without-a-manager.md).
 - A container whose IPC namespace ends with the agent has only `.replay-log`.
 
 ## Runs

@@ -343,6 +343,74 @@ TEST_P(UnsavedReplayLog, LeavesEtcdAfterItsReplay) {
 
 INSTANTIATE_TEST_SUITE_P(Hangs, UnsavedReplayLog, testing::Bool());
 
+/// Only etcd has the write. Host 0 is down, and no manager runs.
+class StoredLogReplay : public ReplayTransfer {
+ protected:
+  void SetUp() override {
+    ReplayTransfer::SetUp();
+    host.state_file.is_unwritable = true;
+    write_and_crash_servers();
+    cluster.run_for(1s);
+    ASSERT_EQ(count_stored_batches(), 1);
+    host.crash(CrashKind::kPowerLoss);
+    host.state_file.is_unwritable = false;
+    for (ManagerNode* manager : cluster.get_managers()) {
+      manager->crash();
+    }
+  }
+
+  /// Adds a batch of `source_host` with the stored write, as changed by `change_record`. Its key
+  /// precedes that of the stored batch.
+  void add_batch(const std::string& source_host, Callback<void(ReplayRecord&)> change_record) {
+    const std::string prefix(kReleasedWritePrefix);
+    const MetadataEntry entry = cluster.get_metadata().read_now({prefix, prefix + '~'}).back();
+    pb::ReleasedWrites batch;
+    ASSERT_TRUE(batch.ParseFromString(entry.value));
+    ReplayRecord record = decode_records(batch.records()).back();
+    change_record(record);
+    batch.set_records(std::string(encode_records({&record, 1})));
+    batch.set_source_host(source_host);
+    const std::string key =
+        fmt::format("{}{}/{:08x}", prefix, format_disk_id(batch.disk()), count_stored_batches());
+    ASSERT_TRUE(
+        cluster.get_metadata().commit_now({.mutations = {{key, batch.SerializeAsString()}}}));
+  }
+};
+
+TEST_F(StoredLogReplay, HostStartsBeforeTheServers) {
+  host.start();
+  expect_replay_by_next_owner();
+}
+
+TEST_F(StoredLogReplay, HostStartsAfterTheServers) {
+  roll_back_without_partner();
+  host.start();
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
+  expect_wait_for_partner();
+}
+
+TEST_F(StoredLogReplay, ReadsSeveralPagesAndIgnoresRecordsThatTheSourceMayNotReplay) {
+  for (int index = 0; index < 2; ++index) {
+    add_batch("host-1", [](ReplayRecord& record) { record.range = kOtherBlock; });
+    add_batch("host-0", [](ReplayRecord& record) {
+      record.range = kOtherBlock;
+      ++record.session.attach_epoch;
+    });
+    add_batch("host-0", [](ReplayRecord& record) { record.group = 1; });
+  }
+  host.start();
+  expect_replay_by_next_owner();
+}
+
+TEST_F(StoredLogReplay, HostStartsDuringAnOutageOfEtcd) {
+  roll_back_without_partner();
+  isolate_servers_from_etcd();
+  host.start();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
+  cluster.disk.read_range(kBlock, 5s);
+  expect_unless_open_bug("STALE-27", cluster.list_safety_violations(), IsEmpty());
+}
+
 class FullReplayLog : public ReplayTransfer {
  protected:
   static constexpr size_t kMaxWriteCount = 8;

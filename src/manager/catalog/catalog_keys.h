@@ -20,8 +20,6 @@ inline constexpr std::string_view kDiskPrefix = "/flowdisk/disks/";
 inline constexpr std::string_view kPolicyPrefix = "/flowdisk/policies/";
 /// Followed by `format_disk_id`: a deleted disk that still has its data.
 inline constexpr std::string_view kDeletedDiskPrefix = "/flowdisk/deleted-disks/";
-/// Followed by `format_disk_id`, a slash and the batch id: a `pb::ReleasedWrites`.
-inline constexpr std::string_view kReleasedWritePrefix = "/flowdisk/released-writes/";
 /// Followed by `format_disk_id`: see `DiskRecord.is_retired`.
 inline constexpr std::string_view kRetiredDiskPrefix = "/flowdisk/retired-disks/";
 /// Followed by `format_snapshot_id`.

@@ -5,6 +5,7 @@
 
 #include "manager/catalog/catalog_keys.h"
 #include "protocol/metadata_keys.h"
+#include "protocol/write_replay.h"
 
 namespace flowdisk {
 namespace {

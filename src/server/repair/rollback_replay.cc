@@ -33,28 +33,6 @@ Result<> validate_write(const Extent& write, Session session) {
   return {};
 }
 
-/// Pinned in all layers. Returns false if the store has no room.
-bool apply_write(const ServerContext& context, GroupId group, const Extent& write) {
-  const pb::Member& member = *context.maps.find_own_member(group);
-  // As for the original request, only such a member may omit a tombstone over zeros.
-  const bool is_sparse = member.state() == pb::Member::COMPLETE &&
-                         !context.maps.get_map().groups(static_cast<int>(group)).needs_tombstones();
-  const std::vector<ByteRange> lacked_ranges = list_lacked_ranges(context, group, write);
-  if (is_full_copy(member) && !lacked_ranges.empty()) {
-    report_rollback(context, group, write.disk);
-  }
-  const auto is_older = [&](const Extent& local) { return write.version > local.version; };
-  return std::ranges::all_of(
-      is_sparse ? lacked_ranges : list_outdated_ranges(context, group, write),
-      [&](ByteRange range) {
-        Extent part = write;
-        part.range = range;
-        context.access.get_layers().raise_top_layer(write.disk, get_layer(range));
-        context.access.get_layers().report_write({group, write.disk, range});
-        return merge_extent(context.store, group, part, {}, is_older);
-      });
-}
-
 pb::OpenReply::Status check_replay(const ServerContext& context, const std::string& host_name,
                                    const pb::OpenRequest& request) {
   const IoStatus status =
@@ -97,6 +75,27 @@ void send_replay_reply(const ServerContext& context, RequestPermit permit,
 
 }  // namespace
 
+bool apply_replayed_write(const ServerContext& context, GroupId group, const Extent& write) {
+  const pb::Member& member = *context.maps.find_own_member(group);
+  // As for the original request, only such a member may omit a tombstone over zeros.
+  const bool is_sparse = member.state() == pb::Member::COMPLETE &&
+                         !context.maps.get_map().groups(static_cast<int>(group)).needs_tombstones();
+  const std::vector<ByteRange> lacked_ranges = list_lacked_ranges(context, group, write);
+  if (is_full_copy(member) && !lacked_ranges.empty()) {
+    report_rollback(context, group, write.disk);
+  }
+  const auto is_older = [&](const Extent& local) { return write.version > local.version; };
+  return std::ranges::all_of(
+      is_sparse ? lacked_ranges : list_outdated_ranges(context, group, write),
+      [&](ByteRange range) {
+        Extent part = write;
+        part.range = range;
+        context.access.get_layers().raise_top_layer(write.disk, get_layer(range));
+        context.access.get_layers().report_write({group, write.disk, range});
+        return merge_extent(context.store, group, part, {}, is_older);
+      });
+}
+
 Result<> answer_replay(const ServerContext& context,
                        const std::shared_ptr<InboundConnection>& connection,
                        const pb::OpenRequest& request) {
@@ -116,7 +115,7 @@ Result<> answer_replay(const ServerContext& context,
     Extent write = decode_write(request.disk(), request.replay().writes(static_cast<int>(index)));
     write.range = part;
     return check_replay(context, host_name, request) == pb::OpenReply::OK &&
-           apply_write(context, request.replay().group(), write);
+           apply_replayed_write(context, request.replay().group(), write);
   };
   check_pinned_parts(
       context, {.job_class = JobClass::kRebuild}, connection, std::move(ranges),

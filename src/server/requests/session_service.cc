@@ -51,7 +51,8 @@ void answer_seal(PositionRecorder& positions, const std::weak_ptr<InboundConnect
 }
 
 void answer_open(const ServerContext& context, const PeerMonitor& monitor,
-                 EpochActivator& activator, const std::shared_ptr<InboundConnection>& connection,
+                 EpochActivator& activator, StoredReplay& stored_replay,
+                 const std::shared_ptr<InboundConnection>& connection,
                  const pb::OpenRequest& request) {
   pb::ClientMessage message;
   pb::OpenReply& reply = *message.mutable_open_reply();
@@ -105,6 +106,10 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
   if (previous_fence != Session{} && context.access.get_first_session(request.disk()) == session) {
     reply.set_first_open_incarnation(context.maps.get_incarnation());
   }
+  pb::ClientMessage refusal;
+  refusal.mutable_open_reply()->set_request_id(request.request_id());
+  refusal.mutable_open_reply()->set_map_epoch(context.maps.get_map().epoch());
+  refusal.mutable_open_reply()->set_status(pb::OpenReply::RETRY_LATER);
   Task send = [&positions = context.positions, permit = RequestPermit(connection, 0),
                weak_connection = std::weak_ptr(connection), is_seal = request.sealed_layer() > 0,
                message = std::move(message),
@@ -117,11 +122,17 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
       send_open_replies(permit.get_connection(), message, ranges);
     }
   };
-  if (is_enforced(SafetyRule::kOpenAfterDurable)) {
-    context.store.wait_until_durable(std::move(send));
-  } else {
-    send();
-  }
+  stored_replay.apply_writes(connection, request,
+                             [&store = context.store, connection, refusal = std::move(refusal),
+                              send = std::move(send)](bool is_applied) mutable {
+                               if (!is_applied) {
+                                 connection->send(MessageType::kClient, refusal);
+                               } else if (is_enforced(SafetyRule::kOpenAfterDurable)) {
+                                 store.wait_until_durable(std::move(send));
+                               } else {
+                                 send();
+                               }
+                             });
 }
 
 void answer_ping(const ServerContext& context, InboundConnection& connection,
@@ -160,7 +171,7 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
 }  // namespace
 
 Result<> answer_client_message(const ServerContext& context, const PeerMonitor& monitor,
-                               EpochActivator& activator,
+                               EpochActivator& activator, StoredReplay& stored_replay,
                                const std::shared_ptr<InboundConnection>& connection,
                                const pb::ClientMessage& message) {
   const Role role = connection->channel->get_peer().role;
@@ -176,7 +187,7 @@ Result<> answer_client_message(const ServerContext& context, const PeerMonitor& 
   } else if (is_host && message.open_request().has_replay()) {
     return answer_replay(context, connection, message.open_request());
   } else if (is_host && message.has_open_request()) {
-    answer_open(context, monitor, activator, connection, message.open_request());
+    answer_open(context, monitor, activator, stored_replay, connection, message.open_request());
   } else if (is_host && message.has_ping()) {
     answer_ping(context, *connection, message.ping());
   } else {

@@ -11,6 +11,7 @@
 #include <ctime>
 #include <future>
 #include <set>
+#include <thread>
 
 #include "api/api_server.h"
 #include "config/certificate_authority.h"
@@ -79,16 +80,32 @@ std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role)
   return names;
 }
 
+/// The body of the socket holder's process.
+void run_socket_holder(const NodeEntry& node, const HeartbeatCounter& heartbeats,
+                       SocketInbox& inbox) {
+  StalledLogSaver saver =
+      create_stalled_log_saver(node.state_directory, node.socket_directory, inbox.get_id());
+  std::promise<void> agent_end;
+  // A file system that hangs must not delay the guests.
+  const std::jthread log_thread([&, end = agent_end.get_future()] {
+    while (end.wait_for(kAgentHeartbeatInterval) == std::future_status::timeout) {
+      saver.check_agent(heartbeats);
+    }
+    if (ReplayLogStorage(node.state_directory, node.socket_directory).save_orphaned_records()) {
+      saver.remove_file();
+    }
+  });
+  serve_orphaned_guests(inbox, node.socket_directory.native(), [&] { agent_end.set_value(); });
+}
+
 /// Returns null for a role without guests.
-std::unique_ptr<SocketHolder> start_socket_holder(const NodeEntry& node) {
+std::unique_ptr<SocketHolder> start_socket_holder(const NodeEntry& node,
+                                                  const HeartbeatCounter& heartbeats) {
   if (node.role != NodeRole::kHost) {
     return nullptr;
   }
-  return get_or_throw(SocketHolder::start_process([&node](SocketInbox& inbox) {
-    serve_orphaned_guests(inbox, node.socket_directory.native(), [&node] {
-      ReplayLogStorage(node.state_directory, node.socket_directory).save_orphaned_records();
-    });
-  }));
+  return get_or_throw(SocketHolder::start_process(
+      [&](SocketInbox& inbox) { run_socket_holder(node, heartbeats, inbox); }));
 }
 
 /// A server starts threads under load, and RLIMIT_DATA and strict overcommit count their whole
@@ -106,7 +123,7 @@ void set_default_stack_bytes(size_t byte_count) {
 class NodeProcess {
  public:
   explicit NodeProcess(const NodeConfig& config)
-      : socket_holder_(start_socket_holder(config.self)),
+      : socket_holder_(start_socket_holder(config.self, *heartbeats_)),
         config_(config),
         cluster_(config.cluster),
         self_(config.self),
@@ -285,6 +302,11 @@ class NodeProcess {
       }
     });
     directory_timer.start_after(1s);
+    Timer heartbeat_timer(*loop_, [&] {
+      heartbeat_timer.start_after(kAgentHeartbeatInterval);
+      ++*heartbeats_;
+    });
+    heartbeat_timer.start_after(0s);
     agent_ = agent.get();
     ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
     run_loop([&](const InjectedFaults& faults) {
@@ -448,6 +470,7 @@ class NodeProcess {
     spdlog::info("stopping");
   }
 
+  const std::shared_ptr<HeartbeatCounter> heartbeats_ = create_heartbeat_counter();
   /// Forks, so it precedes every thread.
   const std::unique_ptr<SocketHolder> socket_holder_;
   /// It outlives every thread that logs.

@@ -6,7 +6,7 @@
 #include <algorithm>
 #include <chrono>
 #include <list>
-#include <thread>
+#include <utility>
 
 #include "host/export_list_server.h"
 #include "linux/network/descriptor_passing.h"
@@ -265,7 +265,7 @@ class OrphanedStreamList {
 
 void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory,
                            const std::function<void()>& on_agent_ended) {
-  std::jthread end_thread;
+  bool has_agent_ended = false;
   std::list<OrphanedGuest> guests;
   OrphanedStreamList streams(get_export_list_path(socket_directory));
   const auto has_orphans = [&] { return !guests.empty() || !streams.is_empty(); };
@@ -282,8 +282,8 @@ void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory
         guests.emplace_back(std::move(orphan));
       }
     }
-    if (inbox.get_descriptor() < 0 && !end_thread.joinable()) {
-      end_thread = std::jthread(on_agent_ended);
+    if (inbox.get_descriptor() < 0 && !std::exchange(has_agent_ended, true)) {
+      on_agent_ended();
     }
     streams.advance_transfers();
     const bool has_next_agent =

@@ -15,7 +15,7 @@
 namespace flowdisk {
 
 /// The body of the `SocketHolder`'s process. Returns once the agent has ended and no connection is
-/// left. `on_agent_ended` runs on another thread.
+/// left. `on_agent_ended` runs once, and must not block.
 void serve_orphaned_guests(SocketInbox& inbox, std::string_view socket_directory,
                            const std::function<void()>& on_agent_ended);
 

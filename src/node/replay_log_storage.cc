@@ -17,14 +17,32 @@ namespace {
 
 /// A file system that hangs must not delay the next process for longer.
 constexpr Duration kSaveTimeout = 1500ms;
+constexpr std::string_view kFinalFileName = "replay-log";
+constexpr std::string_view kMappedFileName = ".replay-log";
+constexpr std::string_view kStalledExtension = ".stalled";
+constexpr size_t kMaxFileBytes = std::numeric_limits<int32_t>::max();
+
+/// Returns the files of a stop and of stalls that exist.
+std::vector<Path> list_saved_logs(const Path& final_path) {
+  std::vector<Path> paths;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(final_path.parent_path(), error), end;
+       entry != end; entry.increment(error)) {
+    if (entry->path().filename() == kFinalFileName ||
+        entry->path().extension() == kStalledExtension) {
+      paths.push_back(entry->path());
+    }
+  }
+  return paths;
+}
 
 }  // namespace
 
 ReplayLogStorage::ReplayLogStorage(const Path& state_directory, const Path& socket_directory)
     : directory_(open(state_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)),
       is_locked_(lock_file(directory_, state_directory).has_value()),
-      final_path_(state_directory / "replay-log"),
-      mapped_path_(socket_directory / ".replay-log") {
+      final_path_(state_directory / kFinalFileName),
+      mapped_path_(socket_directory / kMappedFileName) {
   if (auto memory = SharedSegment::attach_segment(final_path_)) {
     shared_memory_ = std::move(*memory);
   } else {
@@ -38,13 +56,21 @@ ReplayLogConfig ReplayLogStorage::load_config() const {
   if (shared_memory_) {
     config.memories.emplace_back(std::bind_front(&SharedSegment::extend_bytes, shared_memory_));
   }
-  if (std::error_code error; std::filesystem::exists(final_path_, error)) {
+  std::vector<Path> loaded_paths;
+  for (const Path& path : list_saved_logs(final_path_)) {
     try {
-      config.final_records = read_file(final_path_, std::numeric_limits<int32_t>::max());
-      config.on_final_records_unneeded = [path = final_path_] { unlink(path.c_str()); };
+      config.final_records += encode_records(decode_records(read_file(path, kMaxFileBytes)));
+      loaded_paths.push_back(path);
     } catch (const Failure& failure) {
       spdlog::error("{}; continuing without that replay log", failure.what());
     }
+  }
+  if (!loaded_paths.empty()) {
+    config.on_final_records_unneeded = [loaded_paths] {
+      for (const Path& path : loaded_paths) {
+        unlink(path.c_str());
+      }
+    };
   }
   return config;
 }
@@ -71,9 +97,9 @@ void ReplayLogStorage::save_final_records(std::string records) const {
   }
 }
 
-void ReplayLogStorage::save_orphaned_records() const {
+bool ReplayLogStorage::save_orphaned_records() const {
   if (!is_locked_) {
-    return;
+    return true;
   }
   const ReplayLogConfig config = load_config();
   // After a stop, the segment is empty and the mapped file is not.
@@ -81,7 +107,8 @@ void ReplayLogStorage::save_orphaned_records() const {
   std::vector<ReplayRecord> records =
       decode_records({reinterpret_cast<const char*>(memory.data()), memory.size()});
   if (records.empty()) {
-    return save_final_records("");
+    save_final_records("");
+    return true;
   }
   // The agent may have been killed before it had imported all of these.
   std::ranges::copy(decode_records(config.final_records), std::back_inserter(records));
@@ -92,7 +119,24 @@ void ReplayLogStorage::save_orphaned_records() const {
     write_private_file(final_path_, encode_records(records));
   } catch (const Failure& failure) {
     spdlog::error("{}; a reboot loses the replay log", failure.what());
+    return false;
   }
+  return true;
+}
+
+StalledLogSaver create_stalled_log_saver(const Path& state_directory, const Path& socket_directory,
+                                         uint64_t holder_id) {
+  return {
+      state_directory / fmt::format("{}.{:016x}{}", kFinalFileName, holder_id, kStalledExtension),
+      [segment_name = state_directory / kFinalFileName,
+       mapped_path = socket_directory / kMappedFileName] {
+        const auto segment = SharedSegment::attach_segment(segment_name);
+        if (!segment) {
+          return read_file(mapped_path, kMaxFileBytes);
+        }
+        const std::span<const std::byte> bytes = (*segment)->extend_bytes(0);
+        return std::string(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+      }};
 }
 
 }  // namespace flowdisk

@@ -6,6 +6,7 @@
 #include "host/host_agent.h"
 #include "linux/file_descriptor.h"
 #include "node/shared_segment.h"
+#include "node/stalled_log_saver.h"
 
 namespace flowdisk {
 
@@ -21,8 +22,8 @@ class ReplayLogStorage {
   /// 1.5 s, and then leaves the shared memory to the next process.
   void save_final_records(std::string records) const;
   /// Makes the log in the memory of an agent that was killed outlive a reboot. Does nothing if
-  /// another agent has started, which continues that log.
-  void save_orphaned_records() const;
+  /// another agent has started, which continues that log. Returns false if the save has failed.
+  bool save_orphaned_records() const;
 
  private:
   const FileDescriptor directory_;
@@ -31,5 +32,9 @@ class ReplayLogStorage {
   const Path mapped_path_;
   std::shared_ptr<SharedSegment> shared_memory_;
 };
+
+/// Takes no lock. Each `holder_id` has its own file, which `ReplayLogStorage::load_config` reads.
+StalledLogSaver create_stalled_log_saver(const Path& state_directory, const Path& socket_directory,
+                                         uint64_t holder_id);
 
 }  // namespace flowdisk

@@ -52,9 +52,12 @@ Result<std::shared_ptr<SharedSegment>> SharedSegment::attach_segment(const std::
 SharedSegment::~SharedSegment() { shmdt(contents_); }
 
 std::span<std::byte> SharedSegment::extend_bytes(size_t min_bytes) {
-  contents_->used_bytes = std::min<uint64_t>(std::max<uint64_t>(contents_->used_bytes, min_bytes),
-                                             contents_->bytes.size());
-  return std::span(contents_->bytes).first(contents_->used_bytes);
+  // The socket holder reads the segment of a live agent, and must not undo a concurrent extension.
+  if (min_bytes > contents_->used_bytes) {
+    contents_->used_bytes = min_bytes;
+  }
+  return std::span(contents_->bytes)
+      .first(std::min<uint64_t>(contents_->used_bytes, contents_->bytes.size()));
 }
 
 void SharedSegment::remove_segment() const { shmctl(id_, IPC_RMID, nullptr); }

@@ -83,5 +83,60 @@ TEST_F(ReplayLogStorageTest, LeavesOrphanedRecordsToAnAgentThatHasStarted) {
   EXPECT_EQ(agent_storage.load_config().final_records, "");
 }
 
+class StalledLogSaverTest : public ReplayLogStorageTest {
+ protected:
+  StalledLogSaverTest() { ReplayLog(agent_storage->load_config()).import_records(records); }
+  ~StalledLogSaverTest() override { agent_storage.reset(); }
+
+  void check_agent(uint64_t heartbeat_count, int check_count) {
+    for (int index = 0; index < check_count; ++index) {
+      saver.check_agent(heartbeat_count);
+    }
+  }
+  std::string load_saved_records() const { return agent_storage->load_config().final_records; }
+
+  std::optional<ReplayLogStorage> agent_storage{std::in_place, directory, directory / "sockets"};
+  StalledLogSaver saver = create_stalled_log_saver(directory, directory / "sockets", 1);
+};
+
+TEST_F(StalledLogSaverTest, SavesAfterTwoMissedHeartbeatsOfAnAgentThatHasStarted) {
+  check_agent(0, 10);
+  check_agent(1, 2);
+  check_agent(2, 2);
+  EXPECT_EQ(load_saved_records(), "");
+  check_agent(2, 1);
+  EXPECT_EQ(load_saved_records(), encode_records(records));
+  agent_storage->load_config().on_final_records_unneeded();
+  EXPECT_TRUE(std::filesystem::is_empty(directory));
+}
+
+TEST_F(StalledLogSaverTest, RemovesItsFileThreeSecondsAfterTheStall) {
+  check_agent(1, 3);
+  check_agent(12, 1);
+  EXPECT_EQ(load_saved_records(), encode_records(records));
+  check_agent(13, 1);
+  EXPECT_TRUE(std::filesystem::is_empty(directory));
+}
+
+TEST_F(StalledLogSaverTest, RepeatsAFailedSave) {
+  std::filesystem::remove(directory);
+  check_agent(1, 3);
+  std::filesystem::create_directory(directory);
+  check_agent(1, 1);
+  EXPECT_EQ(load_saved_records(), encode_records(records));
+}
+
+TEST_F(StalledLogSaverTest, DiscardsACopyThatTheAgentHasChanged) {
+  ReplayRecord record = records.front();
+  StalledLogSaver racing_saver(directory / "replay-log.0.stalled", [&] {
+    ++record.sequence;
+    return std::string(encode_records({&record, 1}));
+  });
+  for (int index = 0; index < 10; ++index) {
+    racing_saver.check_agent(1);
+  }
+  EXPECT_TRUE(std::filesystem::is_empty(directory));
+}
+
 }  // namespace
 }  // namespace flowdisk

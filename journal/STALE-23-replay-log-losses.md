@@ -49,6 +49,19 @@ From reading. No CPU time was measured.
 With both this fix and [STALE-24](STALE-24-unnoticed-failure-of-an-earlier-write.md)'s, all 6,000 seeds passed: 4,000 from 45,000,000, and 1,000 each from 445,000,000 and 945,000,000.
 So did 800 from 45,010,000 in a build whose log held 8 writes; 51 of them ended with a rollback. The random runs still excuse every power loss of a host and every change of owner.
 
+## A design for the dropped writes
+
+Nothing of this is built. An offer by a returning substitute would end only one of the five exceptions, and needs a state in the map, because the host releases its reads when all members are complete.
+
+All five lack the same fact: which sectors the dropped writes had. The servers can supply it if the host vouches for the versions:
+
+1. A dropped entry also keeps the highest version of its writes.
+2. After a suspect verdict, the host asks every up server for its extents of that disk, in the groups with `needs_tombstones`, member or not.
+3. It replays each version up to that bound and above the members' version, as if it were in its log. The reads wait as today, and also for this replay.
+
+A server must then keep a former group's copy while the group has `needs_tombstones`, which costs space for as long as any server is down. The bound must exclude the writes that were never acknowledged,
+or an extent in doubt would return after a read has missed it. It takes two new messages, and a change of the group collector that the seeds must check.
+
 ## STALE-25: a killed agent that does not start again
 
 An independent test found that this fix had moved one case into the fault model: the agent and the servers are killed together, the host runs on without an agent, and then reboots. The log was in memory all that time.

@@ -176,6 +176,8 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-23: A host that kept its power lost writes from its replay log](STALE-23-replay-log-losses.md)
 - [STALE-24: a partial fix that broke two rate tests](STALE-24-partial-fix-not-landed.md)
 - [STALE-24: An idle host did not notice that an earlier write was at risk](STALE-24-unnoticed-failure-of-an-earlier-write.md)
+- [STALE-26: Nothing saved the replay log of a stalled agent](STALE-26-replay-log-of-a-stalled-agent.md)
+- [STALE-27: A restarted host read without the log that etcd had for it](STALE-27-stored-log-without-a-manager.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair

@@ -207,3 +207,8 @@ The leader was killed at 22 s, 40 hosts lost their paths from about 31 to 58 s, 
 - The 14 coordinators were as noisy as the other machines, and the redirected hosts were not examined further.
 
 **What stands in the way** is now latency on a few slow servers, for disks with hot blocks, and the hosts' own stolen time.
+
+## The fifth question
+
+Does the saturated throughput grow with the number of servers, and is it higher than 0.2.1's? On one machine, more servers only share the same cores.
+96 server machines and 80 host machines of 4 cores answer it: `scenarios/machines/throughput.toml` with 16, 48 and 96 of the servers, three times, each build in turn.

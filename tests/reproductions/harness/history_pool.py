@@ -39,6 +39,8 @@ class LocalPool:
         self.config_lock = threading.Lock()
         self.has_clock_offsets = False
         self.is_upgraded = False  # True if the release has created the pool.
+        self.migrated_count_before_finalization: int | None = None
+        self.migrated_count_after_conversion: int | None = None
         self.released_nodes: set[str] = set()  # They start with FLOWDISK_RELEASED_PROGRAM.
         os.environ["FLOWDISK_CONFIG"] = directory + "/client.toml"
 

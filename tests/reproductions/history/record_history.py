@@ -7,9 +7,7 @@ protobuf, and `flowdisk` on PATH with libflowdisk-vhost-client.so beside it. Exi
 violation, 0 for none, and 2 if the set-up failed.
 """
 import argparse
-import base64
 import contextlib
-import json
 import multiprocessing
 import os
 import pathlib
@@ -21,19 +19,16 @@ import sys
 import tempfile
 import time
 
-from google.protobuf.empty_pb2 import Empty
-from google.protobuf.unknown_fields import UnknownFieldSet
-
 import check_history
 from disk_recorder import DiskRecorder
 from fault_injector import CONTROL_FAULTS, HOST_FAULTS, SERVER_FAULTS, FaultInjector
 from history_pool import LocalPool, SetupError, enter_network_namespace
+from restart_faults import read_store_format
 from saturating_load import DISK_NAMES, measure_storage_threads, run_saturating_load
 from snapshot_recorder import SnapshotRecorder
+from space_measurement import count_migrated_disks, measure_space
 from volatile_device import VolatileDevice
 
-# The field numbers of pb::Revocation.
-DISK_FIELD, MINIMUM_ATTACH_EPOCH_FIELD, MIGRATION_EPOCH_FIELD = 1, 2, 82
 ACTIONS = "backup,invalid,refusal,reconnect,force,migrate,reattach,resize,policy,recreate,recover"
 DISKS = "hot,mixed,large,tiny,sparse,trimmer,cold,limited"
 ALL_FAULTS = ",".join(
@@ -253,40 +248,7 @@ def list_file_modes(pool):
     return modes
 
 
-def list_disk_ids(revocations, field_number):
-    """Returns the disks with a revocation whose field `field_number` is not 0."""
-    return {revocation[DISK_FIELD] for revocation in revocations if field_number in revocation}
-
-
-def measure_space(pool):
-    """Returns the used bytes of each server that is up, and the size of the metadata in etcd."""
-    with tempfile.TemporaryDirectory() as directory:
-        path = pathlib.Path(directory, "backup")
-        pool.run_command("metadata", "backup", path, check=True)
-        entries = json.loads(path.read_text())["entries"]
-    values = {key: base64.b64decode(value) for key, value in entries}
-    servers = json.loads(pool.run_command("server", "list", "--json", check=True).stdout)
-    revocations = [
-        {field.field_number: field.data for field in UnknownFieldSet(Empty.FromString(value))}
-        for key, value in values.items()
-        if key.startswith("/flowdisk/revocations/")
-    ]
-    disk_ids = list_disk_ids(revocations, DISK_FIELD)
-    migrated_ids = list_disk_ids(revocations, MIGRATION_EPOCH_FIELD)
-    return dict(
-        map_bytes=len(values["/flowdisk/map"]),
-        revoked_disk_count=len(disk_ids),
-        is_upgraded=pool.is_upgraded,
-        migrated_disk_count=len(migrated_ids),
-        # The purge of an orphan, and one that a restore has repeated, name no epoch.
-        orphan_count=len(disk_ids - list_disk_ids(revocations, MINIMUM_ATTACH_EPOCH_FIELD)),
-        used_bytes={
-            server["name"]: server["used_bytes"] for server in servers if server["state"] == "up"
-        },
-    )
-
-
-def purge_disks(pool, names):
+def purge_disks(pool, names, intervals):
     """Returns `measure_space`, once only metadata remains or 60 s after the purge."""
     for name in names:
         pool.run_command("disk", "detach", name, "--force")
@@ -295,7 +257,7 @@ def purge_disks(pool, names):
         pool.run_command("disk", "delete", name, "--purge")
     deadline = time.monotonic() + 60
     while True:
-        space = measure_space(pool)
+        space = measure_space(pool, intervals)
         if not check_history.list_unfreed_bytes(space) or time.monotonic() > deadline:
             return space
         time.sleep(1)
@@ -325,6 +287,12 @@ def record_run(pool, directory, options):
 
     def sample_status():
         injector.detect_exits()
+        if (
+            pool.migrated_count_before_finalization is not None
+            and pool.migrated_count_after_conversion is None
+            and all(read_store_format(injector, server) == 2 for server in injector.nodes["server"])
+        ):
+            pool.migrated_count_after_conversion = count_migrated_disks(pool)
         if options.saturate:
             run["storage_thread_seconds"].update(measure_storage_threads(pool))
         with open("/proc/stat") as file:
@@ -408,7 +376,9 @@ def record_run(pool, directory, options):
             injector.errors.append(f"the recorder of {name} exited with {worker.exitcode}")
     run["events"] = {name: pool.query_json("event", "list", "--disk", name) for name in workers}
     run["modes"] = list_file_modes(pool)
-    run["space_after_purge"] = purge_disks(pool, [*workers, *DISK_NAMES * options.saturate])
+    run["space_after_purge"] = purge_disks(
+        pool, [*workers, *DISK_NAMES * options.saturate], injector.intervals
+    )
     run["lost_sector_count"] = sum(
         device.lost_sector_count.value for device in pool.devices.values()
     )

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Callable
 
 import numpy
 
+from space_measurement import count_migrated_disks
 from transports import STAMP_MAGIC
 
 if TYPE_CHECKING:
@@ -227,9 +228,13 @@ def inject_version_change(
             with injector.disable_nodes("leave", [node]):
                 (pool.released_nodes.discard if is_upgrade else pool.released_nodes.add)(node)
         if injector.version_change_count == 3:
+            migrated_count = count_migrated_disks(pool)
+            # Every server saves those revocations meanwhile.
+            pool.wait_until_redundant(80)
             pool.run_command("wait", "--timeout", 80, check=True)
             with injector.record_interval("finalize", []):
                 pool.run_command("upgrade", "finalize", check=True)
+            pool.migrated_count_before_finalization = migrated_count
             if pool.devices:
                 interrupt_conversions(injector, servers, rng)
 

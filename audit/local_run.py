@@ -31,11 +31,12 @@ def record_local_run(
     duration: float,
     seed: int,
     time_scale: float,
+    pool_type: type[Pool] = Pool,
 ) -> None:
     """Ends with a kill of the whole pool, after which the clients read every sector."""
     record_directory.mkdir(parents=True)
     cluster_directory = record_directory / "cluster"
-    pool = Pool(program, cluster_directory / "client.toml")
+    pool = pool_type(program, cluster_directory / "client.toml")
     try:
         pool.run_command("cluster", "up", "--dir", cluster_directory, *CLUSTER_OPTIONS)
         with ExitStack() as stack:

@@ -101,6 +101,11 @@ class VolatileDevice:
         os.utime(self.path)
         self.state.value = WORKING
 
+    def erase_contents(self):
+        size = os.path.getsize(self.path + ".backing")
+        os.truncate(self.path + ".backing", 0)
+        os.truncate(self.path + ".backing", size)
+
     def close(self):
         self.state.value = WORKING
         subprocess.run(["umount", "--lazy", self.mount_point])

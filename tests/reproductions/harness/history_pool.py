@@ -39,8 +39,10 @@ class LocalPool:
         self.config_lock = threading.Lock()
         self.has_clock_offsets = False
         self.is_upgraded = False  # True if the release has created the pool.
-        self.migrated_count_before_finalization: int | None = None
-        self.migrated_count_after_conversion: int | None = None
+        self.migrated_count_before_finalization = 0
+        # The disks that have had a migration epoch while a store had format 1.
+        self.format_1_migrated_ids: set[int] = set()
+        self.is_converted = False
         self.released_nodes: set[str] = set()  # They start with FLOWDISK_RELEASED_PROGRAM.
         os.environ["FLOWDISK_CONFIG"] = directory + "/client.toml"
 

@@ -23,10 +23,9 @@ import check_history
 from disk_recorder import DiskRecorder
 from fault_injector import CONTROL_FAULTS, HOST_FAULTS, SERVER_FAULTS, FaultInjector
 from history_pool import LocalPool, SetupError, enter_network_namespace
-from restart_faults import read_store_format
 from saturating_load import DISK_NAMES, measure_storage_threads, run_saturating_load
 from snapshot_recorder import SnapshotRecorder
-from space_measurement import count_migrated_disks, measure_space
+from space_measurement import measure_space, sample_migrated_disks
 from volatile_device import VolatileDevice
 
 ACTIONS = "backup,invalid,refusal,reconnect,force,migrate,reattach,resize,policy,recreate,recover"
@@ -287,12 +286,7 @@ def record_run(pool, directory, options):
 
     def sample_status():
         injector.detect_exits()
-        if (
-            pool.migrated_count_before_finalization is not None
-            and pool.migrated_count_after_conversion is None
-            and all(read_store_format(injector, server) == 2 for server in injector.nodes["server"])
-        ):
-            pool.migrated_count_after_conversion = count_migrated_disks(pool)
+        sample_migrated_disks(pool, injector.nodes["server"])
         if options.saturate:
             run["storage_thread_seconds"].update(measure_storage_threads(pool))
         with open("/proc/stat") as file:

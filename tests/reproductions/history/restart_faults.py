@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Callable
 
 import numpy
 
-from space_measurement import count_migrated_disks
+from space_measurement import list_migrated_disks, read_store_format
 from transports import STAMP_MAGIC
 
 if TYPE_CHECKING:
@@ -19,7 +19,6 @@ if TYPE_CHECKING:
 
 # An image of this age has a position that etcd proves to be outdated.
 OLD_IMAGE_SECONDS = 3
-STORE_FORMAT_OFFSET = 12
 MAX_CONVERSION_CRASH_COUNT = 30
 
 
@@ -189,20 +188,15 @@ def inject_metadata_damage(
                 sectors[sector, rng.randrange(64)] ^= numpy.uint64(1)
 
 
-def read_store_format(injector: "FaultInjector", server: str) -> int:
-    with open(injector.pool.get_storage_path(server), "rb") as device:
-        return int.from_bytes(os.pread(device.fileno(), 4, STORE_FORMAT_OFFSET), "little")
-
-
 def interrupt_conversions(
     injector: "FaultInjector", servers: list[str], rng: random.Random
 ) -> None:
     """Cuts the power of all servers while any store has format 1, after ever longer run times."""
     for attempt in range(1, MAX_CONVERSION_CRASH_COUNT + 1):
-        if all(read_store_format(injector, server) == 2 for server in servers):
+        if all(read_store_format(injector.pool, server) == 2 for server in servers):
             return
         with injector.record_interval("crash", servers), injector.disable_nodes("kill", servers):
-            formats = [read_store_format(injector, server) for server in servers]
+            formats = [read_store_format(injector.pool, server) for server in servers]
             print(f"power loss {attempt} after the finalization: store formats {formats}")
         time.sleep(rng.uniform(0, 0.3 * attempt))
     raise RuntimeError(f"a store has format 1 after {MAX_CONVERSION_CRASH_COUNT} restarts")
@@ -228,13 +222,12 @@ def inject_version_change(
             with injector.disable_nodes("leave", [node]):
                 (pool.released_nodes.discard if is_upgrade else pool.released_nodes.add)(node)
         if injector.version_change_count == 3:
-            migrated_count = count_migrated_disks(pool)
+            pool.migrated_count_before_finalization = len(list_migrated_disks(pool))
             # Every server saves those revocations meanwhile.
             pool.wait_until_redundant(80)
             pool.run_command("wait", "--timeout", 80, check=True)
             with injector.record_interval("finalize", []):
                 pool.run_command("upgrade", "finalize", check=True)
-            pool.migrated_count_before_finalization = migrated_count
             if pool.devices:
                 interrupt_conversions(injector, servers, rng)
 

@@ -277,47 +277,32 @@ def list_cases():
     for mode, expected in (0o600, None), (0o640, "file_mode"):
         yield f"file mode {mode:o}", expected, [first], dict(modes=dict(key=mode))
     # The map and two revocations take 594 bytes, and a migration in format 1 another 132.
-    upgraded = dict(is_upgraded=True, migrated_disk_count=1)
-    converted = dict(
-        is_upgraded=True,
-        migrated_disk_count=2,
-        migrated_count_before_finalization=1,
-        migrated_count_after_conversion=1,
-    )
-    wiped = converted | dict(servers_wiped_after_finalization=["server-0"])
-    for used_bytes, fields, expected in (
-        (594, {}, None),
-        (595, {}, "space_not_freed"),
-        (462, {}, "space_not_freed"),
-        (594, dict(migrated_disk_count=1, orphan_count=1), None),
-        (726, dict(migrated_disk_count=1, orphan_count=1), "space_not_freed"),
-        (726, dict(is_upgraded=True), "space_not_freed"),
-        (594, upgraded, "space_not_freed"),
-        (726, upgraded, None),
-        (858, upgraded, "space_not_freed"),
-        (858, upgraded | dict(orphan_count=1), None),
-        (859, upgraded | dict(orphan_count=1), "space_not_freed"),
-        (990, upgraded | dict(orphan_count=1), "space_not_freed"),
-        (594, converted, "space_not_freed"),
-        (726, converted, None),
-        (858, converted, "space_not_freed"),
-        (858, converted | dict(migrated_count_after_conversion=2), None),
-        (594, wiped, None),
-        (726, wiped, "space_not_freed"),
+    for used_bytes, min_count, max_count, orphan_count, store, expected in (
+        (594, 0, 0, 0, "new", None),
+        (595, 0, 0, 0, "new", "space_not_freed"),
+        (462, 0, 0, 0, "new", "space_not_freed"),
+        (594, 1, 1, 1, "new", None),
+        (726, 1, 1, 1, "new", "space_not_freed"),
+        (726, 0, 0, 0, "upgraded", "space_not_freed"),
+        (594, 1, 1, 0, "upgraded", "space_not_freed"),
+        (726, 1, 1, 0, "upgraded", None),
+        (858, 1, 1, 0, "upgraded", "space_not_freed"),
+        (858, 1, 2, 0, "upgraded", None),
+        (858, 1, 1, 1, "upgraded", None),
+        (859, 1, 1, 1, "upgraded", "space_not_freed"),
+        (990, 1, 1, 1, "upgraded", "space_not_freed"),
+        (594, 1, 1, 0, "wiped", None),
+        (726, 1, 1, 0, "wiped", "space_not_freed"),
     ):
-        space = (
-            dict(
-                map_bytes=100,
-                revoked_disk_count=2,
-                is_upgraded=False,
-                migrated_disk_count=0,
-                migrated_count_before_finalization=None,
-                migrated_count_after_conversion=None,
-                orphan_count=0,
-                servers_wiped_after_finalization=[],
-                used_bytes={"server-0": used_bytes},
-            )
-            | fields
+        space = dict(
+            map_bytes=100,
+            revoked_disk_count=2,
+            is_upgraded=store != "new",
+            min_migration_entry_count=min_count,
+            max_migration_entry_count=max_count,
+            orphan_count=orphan_count,
+            servers_wiped_after_finalization=["server-0"] * (store == "wiped"),
+            used_bytes={"server-0": used_bytes},
         )
         yield f"a purge that leaves {space}", expected, [first], dict(space_after_purge=space)
 

@@ -124,6 +124,17 @@ PROFILES = {
         pause=4,
         long_share=0.03,
     ),
+    # For the record of 30 minutes before a release.
+    "release": dict(
+        faults=LEAVE_FAULTS + ",leave,kill,pause,chain,crash,crash,device_failure,host_kill,"
+        "host_kill,host_stop,host_holder,host_pause,host_doubt,host_cut,manager,coordinator,etcd",
+        actions="snapshot,snapshot,snapshot,clone,export,rollback,backup,policy,"
+        "reconnect,force,migrate,reattach,recreate,recover",
+        disks="hot,mixed,tiny,sparse,trimmer,repeated,limited",
+        server_size="512M",
+        pause=4,
+        long_share=0.03,
+    ),
     "upgrade": dict(faults="version,version,leave,kill", pause=3, long_share=0),
     "power_upgrade": dict(
         faults="version,version,version,device_failure",

@@ -212,3 +212,20 @@ The leader was killed at 22 s, 40 hosts lost their paths from about 31 to 58 s, 
 
 Does the saturated throughput grow with the number of servers, and is it higher than 0.2.1's? On one machine, more servers only share the same cores.
 96 server machines and 80 host machines of 4 cores answer it: `scenarios/machines/throughput.toml` with 16, 48 and 96 of the servers, three times, each build in turn.
+
+## Throughput against the number of servers, at 953cf9a1
+
+Each of 400 hosts had one greedy disk with 64 requests of 8 KiB in flight, 30% of them writes, and four disks reserved 500 IOPS. The storm was scored for 10 s, after a warm-up of 3 s. The smaller pools used the first of the same machines.
+
+| Servers | Device units/s, in thousands | 0.2.1 | Windows met, % | 0.2.1 | Longest stall, s | 0.2.1 | Ready, s | 0.2.1 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 | 220, 169, 209 | 267, 101, 113 | 100, 100, 100 | 100, 77, 72 | 2.6 | 7.8 | 4, 4, 6 | 6, 6, 4 |
+| 48 | 504, 289, 243 | 328, 365, 323 | 100, **85**, **81** | 99, 100, 100 | 5.4 | 7.4 | 6, 7, 6 | 4, 8, 7 |
+| 96 | 738, 820, 538 | 468, 615, 406 | 100, 100, **82** | 100, 100, 90 | 4.3 | 7.5 | 5, 5, 6 | 22, 24, 24 |
+
+**It does not grow in proportion:** six times the servers give 3.5 times the median, and 4.1 times for 0.2.1. At 96 servers the new build won each pair, by 1.3 to 1.6 times. At 16 and 48 the ranges overlap, and it lost three of the six pairs.
+P1 to P3 held in all 18 runs.
+
+The slowest run with 48 servers shows the limit. Four servers lost 2.1 of their 4 cores to the hypervisor, and three of those with the slowest writes served 1,700 to 2,100 units/s, against a median of 5,000.
+The others were 41% idle. A closed loop that writes to every server fills its queue with the requests for the slowest ones: the median request took 20 ms, and the slowest 1% over 3 s.
+The slowest server had given up half of its groups by the end, but a run of 13 s is too short to show what leaves gain. A larger pool more often contains such a machine.

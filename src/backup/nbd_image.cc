@@ -85,6 +85,9 @@ int64_t NbdImage::check_result(int64_t result) const {
     const std::string message = nbd_get_error();
     // A terminal sends its signal to the server too.
     check_interruption();
+    if (nbd_aio_is_dead(get_handle()) == 1 || nbd_aio_is_closed(get_handle()) == 1) {
+      throw ConnectionFailure("'{}': {}", name_, message);
+    }
     throw Failure("'{}': {}", name_, message);
   }
   return result;

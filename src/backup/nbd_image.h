@@ -9,10 +9,17 @@
 #include <vector>
 
 #include "base/types.h"
+#include "config/failure.h"
 
 struct nbd_handle;
 
 namespace flowdisk::backup {
+
+/// The server has closed an established connection.
+class ConnectionFailure : public Failure {
+ public:
+  using Failure::Failure;
+};
 
 class NbdImage {
  public:

@@ -4,6 +4,7 @@
 #include <csignal>
 
 #include "backup/image_transfer.h"
+#include "backup/nbd_image.h"
 #include "cli/commands.h"
 #include "cli/rate_options.h"
 #include "config/failure.h"
@@ -76,10 +77,13 @@ void export_snapshot(const Arguments& arguments) {
     label.base_id = older.at("id");
     body["since"] = base.bitmap_name;
   }
+  // A restarted agent still counts the connections that it has lost. Any other client is a second
+  // reader, which must continue.
+  bool is_connection_lost = false;
   // A request that fails may have attached the snapshot all the same.
   const absl::Cleanup detach = [&] {
     if (std::ranges::count(snapshot.at("hosts"), Document(host)) == 0) {
-      send_or_warn(client, "POST", path + "/detach", {{"host", host}});
+      send_or_warn(client, "POST", path + "/detach", {{"host", host}, {"force", is_connection_lost}});
     }
   };
   const Document attachment = send_with_rates(arguments, "POST", path + "/attach", body);
@@ -89,9 +93,14 @@ void export_snapshot(const Arguments& arguments) {
     check_snapshot_id(client, snapshot.at("disk").get<std::string>() + "@" + base.bitmap_name,
                       label.base_id);
   }
-  const uint64_t copied_bytes = backup::export_image(attachment.at("nbd_uri"), file, base);
-  file.publish_file(label);
-  print_result(arguments, {{"copied_bytes", copied_bytes}}, "");
+  try {
+    const uint64_t copied_bytes = backup::export_image(attachment.at("nbd_uri"), file, base);
+    file.publish_file(label);
+    print_result(arguments, {{"copied_bytes", copied_bytes}}, "");
+  } catch (const backup::ConnectionFailure&) {
+    is_connection_lost = true;
+    throw;
+  }
 }
 
 void import_disk(const Arguments& arguments) {

@@ -83,7 +83,8 @@ void export_snapshot(const Arguments& arguments) {
   // A request that fails may have attached the snapshot all the same.
   const absl::Cleanup detach = [&] {
     if (std::ranges::count(snapshot.at("hosts"), Document(host)) == 0) {
-      send_or_warn(client, "POST", path + "/detach", {{"host", host}, {"force", is_connection_lost}});
+      send_or_warn(client, "POST", path + "/detach",
+                   {{"host", host}, {"force", is_connection_lost}});
     }
   };
   const Document attachment = send_with_rates(arguments, "POST", path + "/attach", body);

@@ -138,7 +138,7 @@ void measure_storage_read(benchmark::State& state) {
           });
     }
     while (pending_count > 0) {
-      ring->wait(std::nullopt);
+      ring->wait();
       ring->run_completions();
     }
   }

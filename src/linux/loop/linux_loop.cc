@@ -17,6 +17,7 @@
 #include "linux/loop/contention_meter.h"
 #include "linux/loop/ring.h"
 #include "linux/loop/timer_heap.h"
+#include "linux/loop/wake_timer.h"
 
 namespace flowdisk {
 namespace {
@@ -195,11 +196,12 @@ class UringLoop final : public LinuxLoop {
 
   void sleep_until(Time deadline) {
     is_sleeping_ = true;
-    const Duration timeout = deadline - now();
-    if (has_posted_tasks_ || timeout <= 0ns) {
+    const Time start = now();
+    if (has_posted_tasks_ || deadline <= start) {
       ring_->poll();
     } else {
-      ring_->wait(deadline == Time::max() ? std::nullopt : std::optional(timeout));
+      wake_timer_.set_deadline(deadline, start);
+      ring_->wait();
     }
     is_sleeping_.store(false, std::memory_order_relaxed);
   }
@@ -241,6 +243,7 @@ class UringLoop final : public LinuxLoop {
   FileDescriptor event_;
   std::unique_ptr<Ring> ring_;
   ReadinessWatch event_watch_{*ring_, [this](uint32_t) { run_signal_tasks(); }};
+  WakeTimer wake_timer_{*ring_};
   TimerHeap timers_;
   std::vector<Task> receive_tasks_;
   std::vector<Task> flush_tasks_;

@@ -49,7 +49,7 @@ Ring::~Ring() {
   io_uring_prep_cancel64(submission, 0, IORING_ASYNC_CANCEL_ANY);
   submission->user_data = kIgnoredOperation;
   while (free_slots_.size() < slots_.size()) {
-    wait(std::nullopt);
+    wait();
     run_completions();
   }
   io_uring_queue_exit(&ring_);
@@ -94,15 +94,7 @@ void Ring::submit() {
   }
 }
 
-void Ring::wait(std::optional<Duration> timeout) {
-  if (!timeout) {
-    check_enter_result(io_uring_submit_and_wait(&ring_, 1));
-    return;
-  }
-  __kernel_timespec limit{.tv_sec = *timeout / 1s, .tv_nsec = (*timeout % 1s).count()};
-  io_uring_cqe* completion = nullptr;
-  check_enter_result(io_uring_submit_and_wait_timeout(&ring_, &completion, 1, &limit, nullptr));
-}
+void Ring::wait() { check_enter_result(io_uring_submit_and_wait(&ring_, 1)); }
 
 void Ring::poll() {
   if (io_uring_sq_ready(&ring_) > 0 || has_events()) {

@@ -33,8 +33,8 @@ class Ring {
   void cancel(OperationId id);
 
   void submit();
-  /// Submits, and waits for a completion or a signal. No `timeout` waits indefinitely.
-  void wait(std::optional<Duration> timeout);
+  /// Submits, and waits for a completion or a signal.
+  void wait();
   /// Submits, and collects completions without waiting.
   void poll();
   /// Makes no system call.

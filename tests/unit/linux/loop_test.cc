@@ -44,6 +44,23 @@ TEST_F(LoopTest, TimerRunsNoEarlierThanItsDeadline) {
   EXPECT_GE(*run_time, deadline);
 }
 
+TEST_F(LoopTest, FollowsDeadlinesThatChangeBetweenWaits) {
+  Timer distant_timer(*loop, [this] { loop->stop(); });
+  distant_timer.start_after(60s);
+  Timer timer(*loop, [this] { loop->stop(); });
+  Timer racing_timer(*loop, [] {});
+  // The posted task ends a wait before, at or after the expiry of the kernel's timer.
+  for (Duration delay = 0us; delay < 300us && distant_timer.is_pending(); delay += 1us) {
+    racing_timer.start_after(delay);
+    const std::jthread thread([&] {
+      std::this_thread::sleep_for(50us);
+      loop->post([&] { timer.start_after(100us); });
+    });
+    loop->run();
+  }
+  EXPECT_TRUE(distant_timer.is_pending()) << "a wait has continued until an outdated deadline";
+}
+
 TEST_F(LoopTest, TimerCancelsAnotherDueTimer) {
   bool has_run = false;
   Timer second(*loop, [&] { has_run = true; });

@@ -21,21 +21,34 @@ bool is_zero_page(const std::byte* bytes) {
   return std::memcmp(bytes, kZeros.data(), kPageBytes) == 0;
 }
 
+/// The result is zero, and takes memory only where it is written.
+std::byte* map_memory(uint64_t byte_count) {
+  void* const memory = mmap(nullptr, byte_count, PROT_READ | PROT_WRITE,
+                            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  FLOWDISK_CHECK(memory != MAP_FAILED);
+  return static_cast<std::byte*>(memory);
+}
+
+uint64_t get_bitmap_bytes(uint64_t storage_bytes) { return storage_bytes / kPageBytes / 8 + 1; }
+
+std::byte get_bitmap_mask(uint64_t page) { return std::byte{1} << page % 8; }
+
 }  // namespace
 
 DiscardingStorage::DiscardingStorage(LinuxLoop& loop, uint64_t size)
     : loop_(loop),
       size_(size),
-      memory_(
-          static_cast<std::byte*>(mmap(nullptr, kMaxSlotCount * kPageBytes, PROT_READ | PROT_WRITE,
-                                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0))),
+      memory_(map_memory(kMaxSlotCount * kPageBytes)),
+      stored_bitmap_(map_memory(get_bitmap_bytes(size))),
       commit_pages_(kCommitPageCount) {
-  FLOWDISK_CHECK(memory_ != MAP_FAILED);
   slots_.reserve(kMaxSlotCount);
   free_slots_.reserve(kMaxSlotCount);
 }
 
-DiscardingStorage::~DiscardingStorage() { munmap(memory_, kMaxSlotCount * kPageBytes); }
+DiscardingStorage::~DiscardingStorage() {
+  munmap(memory_, kMaxSlotCount * kPageBytes);
+  munmap(stored_bitmap_, get_bitmap_bytes(size_));
+}
 
 void DiscardingStorage::complete(CompletionCallback on_done) {
   loop_.add_timer({}, [on_done = std::move(on_done)]() mutable { on_done({}); });
@@ -84,11 +97,13 @@ void DiscardingStorage::store_page(uint64_t page, const std::byte* bytes, bool i
   slots_[page] = {free_slots_.back(), is_commit ? commit_position_ : kNoPosition};
   std::memcpy(memory_ + free_slots_.back() * kPageBytes, bytes, kPageBytes);
   free_slots_.pop_back();
+  stored_bitmap_[page / 8] |= get_bitmap_mask(page);
 }
 
 void DiscardingStorage::discard_page(uint64_t page) {
-  if (const auto slot = slots_.extract(page)) {
-    free_slots_.push_back(slot.mapped().index);
+  if ((stored_bitmap_[page / 8] & get_bitmap_mask(page)) != std::byte{}) {
+    stored_bitmap_[page / 8] &= ~get_bitmap_mask(page);
+    free_slots_.push_back(slots_.extract(page).mapped().index);
   }
 }
 

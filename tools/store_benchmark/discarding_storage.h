@@ -41,6 +41,8 @@ class DiscardingStorage final : public Storage {
   LinuxLoop& loop_;
   const uint64_t size_;
   std::byte* const memory_;
+  /// A bit for each page in `slots_`. A lookup there misses the CPU's caches for each page of data.
+  std::byte* const stored_bitmap_;
   absl::flat_hash_map<uint64_t, Slot> slots_;
   std::vector<uint32_t> free_slots_;
   /// A ring.

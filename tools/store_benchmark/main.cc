@@ -22,6 +22,7 @@ constexpr uint64_t kGroupCount = 64;
 constexpr uint64_t kStripeBytes = 256 * kKiB;
 constexpr int kRestartCount = 3;
 constexpr size_t kMaxLatencyCount = 4 << 20;
+constexpr uint64_t kProgressRequestCount = 5'000'000;
 constexpr Session kSession{1, 1, 1};
 
 struct Options {
@@ -199,6 +200,16 @@ class Benchmark {
         static_cast<double>(index.device_bytes) / kMiB, index.run_count);
   }
 
+  void print_progress() {
+    const double cpu_seconds = get_cpu_seconds();
+    fmt::print("progress      {} requests, the latest at {:.2f} us of CPU time\n", completed_count_,
+               1e6 * (cpu_seconds - std::exchange(progress_seconds_, cpu_seconds)) /
+                   kProgressRequestCount);
+    print_memory();
+    // `mallinfo2` visits every free chunk.
+    round_start_seconds_ = get_cpu_seconds();
+  }
+
   void restart_store() {
     store_.reset();
     step_count_ = 0;
@@ -282,6 +293,7 @@ class Benchmark {
     const StorageCounters before = storage_.get_counters();
     const double cpu_start = get_cpu_seconds();
     round_start_seconds_ = cpu_start;
+    progress_seconds_ = cpu_start;
     const Time start = std::chrono::steady_clock::now();
     loop_->post([this] { start_work(); });
     loop_->run();
@@ -311,6 +323,9 @@ class Benchmark {
       start_request_([this, start = loop_->now()] {
         if (completed_count_ % depth_ == 0) {
           finish_round();
+        }
+        if (completed_count_ > 0 && completed_count_ % kProgressRequestCount == 0) {
+          print_progress();
         }
         if (completed_count_++ < kMaxLatencyCount) {
           latencies_.push_back(loop_->now() - start);
@@ -371,6 +386,7 @@ class Benchmark {
   /// A *round* completes `depth_` requests. Its CPU time includes all maintenance in between.
   double max_round_seconds_ = 0;
   double round_start_seconds_ = 0;
+  double progress_seconds_ = 0;
   std::vector<Duration> latencies_;
 };
 

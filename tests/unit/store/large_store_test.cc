@@ -1,5 +1,6 @@
 // A store with too many segments for its recovery to read each.
 #include "store/format.h"
+#include "store/index/index_storage.h"
 #include "unit/store/store_fixture.h"
 
 namespace flowdisk {
@@ -37,6 +38,21 @@ TEST_F(LargeStoreTest, ARecoveryReadsOnlyTheLog) {
   ASSERT_TRUE(reopen());
   EXPECT_LT(device.get_counters().read_bytes - read_bytes, 2 * geometry.segment_bytes + kMiB);
   EXPECT_TRUE(has_data({0, kMaxFragmentBytes}, last_tag));
+}
+
+TEST_F(LargeStoreTest, TheCacheGrowsWithTheInteriorNodesUpToItsMemoryLimit) {
+  // An array of 92 TB, full of 8 KiB blocks.
+  constexpr uint64_t kArrayEntryCount = 9'500'000'000;
+  store::SegmentTable segments(geometry);
+  store::IndexStorage index(*process, *storage, segments, {});
+  index.start_flush(1'000'000, /*builds_reverse=*/false);
+  EXPECT_EQ(index.get_cache().get_capacity(), 32 * kMiB);
+  index.start_flush(kArrayEntryCount, /*builds_reverse=*/false);
+  EXPECT_NEAR(index.get_cache().get_capacity(), 0.6 * kArrayEntryCount, 1);
+  index.limit_cache(kGiB);
+  EXPECT_EQ(index.get_cache().get_capacity(), kGiB);
+  index.start_flush(0, /*builds_reverse=*/false);
+  EXPECT_EQ(index.get_cache().get_capacity(), 32 * kMiB);
 }
 
 TEST_F(LargeStoreTest, ACommitStartsASegmentOnlyAfterTheMarkCoversItsPredecessor) {

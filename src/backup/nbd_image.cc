@@ -83,10 +83,17 @@ NbdImage NbdImage::start_server(std::vector<std::string> command, const std::str
 int64_t NbdImage::check_result(int64_t result) const {
   if (result < 0) {
     const std::string message = nbd_get_error();
+    const bool is_full = nbd_get_errno() == ENOSPC;
     // A terminal sends its signal to the server too.
     check_interruption();
     if (nbd_aio_is_dead(get_handle()) == 1 || nbd_aio_is_closed(get_handle()) == 1) {
       throw ConnectionFailure("'{}': {}", name_, message);
+    }
+    // Only disks are written over NBD.
+    if (is_full) {
+      throw Failure(
+          "the pool is full (No space left on device); trim or purge disks, delete snapshots, or "
+          "add servers");
     }
     throw Failure("'{}': {}", name_, message);
   }

@@ -115,6 +115,9 @@ void import_disk(const Arguments& arguments) {
   if (!arguments.contains("--trust-chain")) {
     backup::check_image_chain(chain);
   }
+  if (chain.front().size_bytes == 0) {
+    arguments.fail("FILE", "the image is empty");
+  }
   const std::string path = "/v1/disks/" + arguments.get_name();
   Document body{{"name", arguments.get_name()}, {"size_bytes", chain.front().size_bytes}};
   if (arguments.contains("--serial")) {

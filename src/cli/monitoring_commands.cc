@@ -1,4 +1,6 @@
 // The commands that show the state of the pool.
+#include <absl/strings/str_join.h>
+
 #include "base/polling.h"
 #include "cli/commands.h"
 #include "cli/output.h"
@@ -25,7 +27,7 @@ void wait_until_ready(const Arguments& arguments) {
       return false;
     }
     const Document status = Document::parse(get_or_throw(body));
-    last_problem = format_value(status.at("problems"));
+    last_problem = absl::StrJoin(status.at("problems").get<std::vector<std::string>>(), "; ");
     return status.at("ready").get<bool>();
   };
   if (!poll_until(is_ready, timeout, 200ms)) {

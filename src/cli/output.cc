@@ -179,9 +179,13 @@ Command create_list_command(const std::string& path, const Columns& columns,
 }
 
 std::string format_details(const Document& item, const Columns& columns) {
+  size_t width = 0;
+  for (const Column& column : columns) {
+    width = std::max(width, column.heading.size());
+  }
   std::string text;
   for (const Column& column : columns) {
-    text += fmt::format("{:<13}{}\n", absl::AsciiStrToLower(column.heading),
+    text += fmt::format("{:<{}} {}\n", absl::AsciiStrToLower(column.heading), width,
                         column.format(item.value(column.key, Document())));
   }
   return text;

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <cstring>
 
 #include "config/failure.h"
 
@@ -20,7 +21,7 @@ void install_interruption_handlers() {
 
 void check_interruption() {
   if (received_signal != 0) {
-    throw Failure("interrupted by signal {}", received_signal.load());
+    throw Failure("interrupted by SIG{}", sigabbrev_np(received_signal));
   }
 }
 

@@ -29,6 +29,7 @@ def test_disk_lifecycle(shared_cluster):
     disk = shared_cluster.run_json("disk", "show", "life")
     expected = {"reservation": 100, "limit": 900, "bandwidth": 200 << 20, "weight": 7}
     assert disk == disk | expected | {"size_bytes": 2 << 40, "host": "host-1", "nbd_uri": uri}
+    assert "\nreserved space no\n" in run("disk", "show", "life").stdout
     row = next(line for line in run("disk", "list").stdout.splitlines() if line.startswith("life"))
     assert row.split()[:8] == ["life", "2T", "host-1", "-", "100", "900", "200M/s", "7"]
     assert_one_line_error(run("disk", "attach", "life", host="host-0", check=False), "host-1")

@@ -227,12 +227,19 @@ def test_bad_input_gets_one_line(cluster, arguments, text):
     expect_error(cluster, text, *arguments)
 
 
+def test_import_names_an_empty_image(cluster, tmp_path):
+    image = tmp_path / "empty.raw"
+    image.touch()
+    arguments = ["disk", "import", "x", image, "--format=raw", "--host=host-0"]
+    expect_error(cluster, "empty.raw': the image is empty", *arguments)
+
+
 def test_import_into_a_full_pool_leaves_no_disk(start_cluster, tmp_path):
     cluster = start_cluster(servers=2, managers=1, etcd=1, server_size="64M", server_iops=0)
     image = tmp_path / "image.raw"
     image.write_bytes(random.randbytes(MIB) * 128)
     arguments = ["disk", "import", "large", image, "--format=raw", "--host=host-0"]
-    expect_error(cluster, "No space left", *arguments)
+    expect_error(cluster, "the pool is full (No space left on device)", *arguments)
     assert cluster.run_json("disk", "list") + cluster.run_json("disk", "list-deleted") == []
     wait_until(lambda: cluster.get_status()["used_bytes"] < 256 * KIB, "the servers free the data")
 

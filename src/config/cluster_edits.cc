@@ -461,7 +461,8 @@ Result<> check_edits(const ClusterConfig& previous, const ClusterConfig& current
     return make_error(
         ErrorCode::kInvalidArgument,
         "etcd: only {} of {} members keep their name, peer_address and state_directory, "
-        "which is no quorum; change fewer at a time, or restore the metadata into the new ones",
+        "which is no quorum; change fewer at a time, or use --force and restore the metadata into "
+        "the new ones",
         kept_count, members.size());
   }
   for (const NodeEntry* server : current.list_nodes(NodeRole::kServer)) {

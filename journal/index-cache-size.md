@@ -27,8 +27,9 @@ Beyond the knee, five times the memory saves 8% of the reads.
 
 | Option | Verdict |
 | --- | --- |
-| 1/16,384 of the device, without a cap | Not built. An array with 100 million extents would fill 3 GiB with leaves, against the goal of 1 GiB. Blocks of 4 KiB would still get only 0.3 bytes each. |
+| 1/16,384 of the device, without a cap | Not built. An array with 100 million extents would fill 3 GiB with leaves, against the goal of 1 GiB. |
 | A key of the cluster file | Not built. The default would stay wrong, and a memory limit already lowers the cache. |
-| 0.6 bytes per extent, if that exceeds the former size (chosen) | Nothing changes below 895 million extents. The target's array takes 4.7 GiB. |
+| 0.6 bytes per extent, if that exceeds the former size | Built first. A drive full of 512 B extents would take 7 GiB, so the guests' requests would decide a server's memory again. |
+| The same, up to 1/16,384 of the device (chosen) | Nothing changes below 895 million extents, or on a device of up to 8 TiB. The target's array takes 4.7 GiB, and at most 5.2. A full store of 4 KiB blocks gets the second row. |
 
 The cache follows the count at each checkpoint and start. It still takes at most a quarter of the server's memory, and never counts as used space.

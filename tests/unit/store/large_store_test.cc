@@ -40,19 +40,21 @@ TEST_F(LargeStoreTest, ARecoveryReadsOnlyTheLog) {
   EXPECT_TRUE(has_data({0, kMaxFragmentBytes}, last_tag));
 }
 
-TEST_F(LargeStoreTest, TheCacheGrowsWithTheInteriorNodesUpToItsMemoryLimit) {
-  // An array of 92 TB, full of 8 KiB blocks.
-  constexpr uint64_t kArrayEntryCount = 9'500'000'000;
-  store::SegmentTable segments(geometry);
-  store::IndexStorage index(*process, *storage, segments, {});
-  index.start_flush(1'000'000, /*builds_reverse=*/false);
-  EXPECT_EQ(index.get_cache().get_capacity(), 32 * kMiB);
-  index.start_flush(kArrayEntryCount, /*builds_reverse=*/false);
-  EXPECT_NEAR(index.get_cache().get_capacity(), 0.6 * kArrayEntryCount, 1);
+TEST_F(LargeStoreTest, TheCacheOfAnArrayHoldsTheInteriorNodesWithinItsBounds) {
+  constexpr uint64_t kArrayBytes = 84 * kTiB;
+  sim::SimDevice array(simulation, kArrayBytes);
+  const std::unique_ptr<Storage> array_storage = array.open(*process);
+  store::SegmentTable segments(store::choose_geometry(kArrayBytes));
+  store::IndexStorage index(*process, *array_storage, segments, {});
+  const auto get_capacity_for = [&](uint64_t entry_count) {
+    index.start_flush(entry_count, /*builds_reverse=*/false);
+    return index.get_cache().get_capacity();
+  };
+  EXPECT_EQ(get_capacity_for(100'000'000), 512 * kMiB);
+  EXPECT_NEAR(get_capacity_for(8'000'000'000), 4'800'000'000, 1);
+  EXPECT_EQ(get_capacity_for(100'000'000'000), kArrayBytes / 16384);
   index.limit_cache(kGiB);
-  EXPECT_EQ(index.get_cache().get_capacity(), kGiB);
-  index.start_flush(0, /*builds_reverse=*/false);
-  EXPECT_EQ(index.get_cache().get_capacity(), 32 * kMiB);
+  EXPECT_EQ(get_capacity_for(8'000'000'000), kGiB);
 }
 
 TEST_F(LargeStoreTest, ACommitStartsASegmentOnlyAfterTheMarkCoversItsPredecessor) {

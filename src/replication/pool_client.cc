@@ -180,6 +180,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   }
 
   void handle_route_change() override {
+    forwarders_.handle_route_change();
     for (ReplicatedSession* session : sessions_) {
       if (Replicator* replicator = session->get_replicator()) {
         replicator->reroute_reads();
@@ -201,7 +202,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   void handle_overdue_ping(const Route& route) override { monitor_.handle_overdue_ping(route); }
 
   std::optional<RouteTarget> choose_forwarder(ServerId server, size_t attempt) override {
-    return select_forwarder(config_, pool_, server, attempt);
+    return forwarders_.select_forwarder(server, attempt);
   }
 
   std::vector<ServerId> handle_echo_request() override {
@@ -239,6 +240,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   ConnectionLimiter limiter_;
   PoolView pool_;
   RouteMonitor monitor_{pool_};
+  ForwarderSelector forwarders_{config_, pool_};
   /// The map epoch of each server's latest reply.
   std::vector<Epoch> server_epochs_;
   size_t next_map_source_ = 0;

@@ -249,6 +249,21 @@ bool RouteSet::open_standby() {
   return true;
 }
 
+void RouteSet::rerank_coordinators(std::span<const std::string_view> names, size_t fast_count) {
+  for (Route& route : get_redirected_routes()) {
+    route.target.rank = std::ranges::find(names, route.forwarder_name) - names.begin();
+  }
+  const Route* best = get_best_route();
+  if (best == nullptr || best->target.identity.role != Role::kCoordinator) {
+    return;
+  }
+  failback_attempt_count_ = 0;
+  urgent_failback_count_ = best->target.rank >= fast_count ? fast_count : 0;
+  // The first routes that return to a coordinator measure it for the others.
+  earliest_failback_time_ = loop_.now() + loop_.generate_jitter(kFailbackJitter);
+  check_timer_.start_soon();
+}
+
 void RouteSet::check_routes() {
   const Time now = loop_.now();
   probe_routes(now);
@@ -458,7 +473,8 @@ void RouteSet::probe_preferred_forwarder(const Route& best, Time now) {
   const bool is_only_redirect =
       std::ranges::all_of(get_redirected_routes(),
                           [&](const Route& route) { return &route == &best || !route.channel; });
-  if (best.target.rank == 0 || !is_only_redirect || now < earliest_failback_time_) {
+  if (best.target.rank == 0 || !is_only_redirect ||
+      (now < earliest_failback_time_ && failback_attempt_count_ >= urgent_failback_count_)) {
     return;
   }
   if (auto forwarder = callbacks_.choose_forwarder(failback_attempt_count_++ % best.target.rank)) {

@@ -75,6 +75,9 @@ class RouteSet {
   /// Opens the other path of a server that has had I/O, so that a failover needs no handshake.
   /// Returns false if that is unnecessary.
   bool open_standby();
+  /// `Callbacks::choose_forwarder` returns the coordinators in the order of `names` from now on.
+  /// Requests leave a coordinator at once if it is not among the first `fast_count`.
+  void rerank_coordinators(std::span<const std::string_view> names, size_t fast_count);
 
  private:
   static constexpr size_t kMaxRedirectCount = 4;
@@ -169,6 +172,8 @@ class RouteSet {
   size_t relay_failure_count_ = 0;
   Time earliest_redirect_time_;
   size_t failback_attempt_count_ = 0;
+  /// The attempts below this number do not wait for `earliest_failback_time_`.
+  size_t urgent_failback_count_ = 0;
   Time earliest_failback_time_;
   /// The maximum while no check is needed.
   Time check_time_;

@@ -108,6 +108,119 @@ TEST_F(CoordinatorFailback, ACoordinatorThatDropsRequestsGetsNoTrafficBack) {
 INSTANTIATE_TEST_SUITE_P(Crashes, CoordinatorFailback,
                          testing::Values(CrashKind::kProcessExit, CrashKind::kPowerLoss));
 
+/// Two hosts without direct paths, each with a paced reserved disk that has hot blocks.
+class StarvedCoordinator : public testing::Test {
+ protected:
+  StarvedCoordinator() {
+    for (size_t host = 0; host < 2; ++host) {
+      cluster.add_disk({.host = host, .size_bytes = 8 * kMiB, .reservation = 1000})
+          .get_history()
+          .record.info.idle_latency_seconds = 0.001;
+      cluster.cut_direct_paths(host);
+    }
+    cluster.run_for(3s);
+    for (const auto& disk : cluster.get_disks()) {
+      disk->start_workload(
+          {.rate = 980, .queue_depth = 8, .write_share = 0.3, .zipf_exponent = 0.6});
+    }
+    cluster.run_for(2s);
+  }
+
+  /// The node runs for 40% of the time, like the slowest machines of docs/scale.md.
+  void starve_node(const std::string& name) {
+    cluster.get_simulation().set_cpu_options(
+        name, {.speed = 1, .steal_fraction = 0.6, .steal_pause = {8ms, 40ms}});
+  }
+
+  double measure_share(size_t coordinator) {
+    const std::vector<double> units = measure_forwarded_units(cluster, 1s);
+    return units[coordinator] / sum_units(units);
+  }
+
+  /// Expects that the disks have no backlog in the next `duration`.
+  void expect_low_latency(Duration duration) {
+    const check::Period period = cluster.run_period(duration);
+    for (const auto& disk : cluster.get_disks()) {
+      EXPECT_LT(disk->measure_period(period).max_latency, 10ms) << disk->get_name();
+    }
+  }
+
+  SimCluster cluster{{.server_count = 8, .host_count = 2, .coordinator_count = 4}};
+};
+
+TEST_F(StarvedCoordinator, LosesItsTrafficUntilItRecovers) {
+  starve_node("coordinator-1");
+  cluster.run_for(4s);
+  expect_low_latency(5s);
+  EXPECT_EQ(measure_share(1), 0);
+  cluster.get_simulation().set_cpu_options("coordinator-1", {});
+  cluster.run_for(26s);
+  EXPECT_NEAR(measure_share(1), 0.25, 0.1);
+}
+
+TEST_F(StarvedCoordinator, IsLeftAlthoughTheNextChoiceIsDead) {
+  cluster.get_coordinator(2).crash();
+  cluster.run_for(1s);
+  starve_node("coordinator-1");
+  cluster.run_for(4s);
+  expect_low_latency(2s);
+}
+
+TEST_F(StarvedCoordinator, CarriesTheTrafficWhenTheOthersAreDead) {
+  starve_node("coordinator-1");
+  cluster.run_for(4s);
+  for (const size_t coordinator : {0, 2, 3}) {
+    cluster.get_coordinator(coordinator).crash();
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(measure_share(1), 1);
+}
+
+TEST_F(StarvedCoordinator, IsNotConfusedWithAStarvedServer) {
+  starve_node("server-1");
+  cluster.run_for(3s);
+  EXPECT_THAT(measure_forwarded_units(cluster, 1s), testing::Each(testing::Gt(0)));
+}
+
+/// Starves three of 14 coordinators beneath paced disks with hot blocks. Returns the violations.
+std::vector<std::string> run_with_starved_coordinators(double cpu_speed, double steal_fraction) {
+  SimCluster cluster{{.server_count = 28, .host_count = 4, .coordinator_count = 14}};
+  for (const CoordinatorNode* node : cluster.get_coordinators()) {
+    cluster.get_network().get_link(node->get_name()).options.jitter = {1ms, 3ms};
+    cluster.get_simulation().set_cpu_options(
+        node->get_name(), {.speed = cpu_speed, .steal_fraction = 0.05, .steal_pause = {2ms, 10ms}});
+  }
+  for (size_t host = 0; host < 4; ++host) {
+    cluster.add_disk({.host = host, .size_bytes = 8 * kMiB, .reservation = 2000})
+        .get_history()
+        .record.info.idle_latency_seconds = 0.0025;
+    cluster.cut_direct_paths(host);
+  }
+  cluster.run_for(3s);
+  for (const auto& disk : cluster.get_disks()) {
+    disk->start_workload({.rate = 1960,
+                          .queue_depth = 128,
+                          .write_share = 0.3,
+                          .alignment = 2 * kKiB,
+                          .zipf_exponent = 0.6});
+  }
+  cluster.run_for(3s);
+  for (const char* name : {"coordinator-1", "coordinator-4", "coordinator-9"}) {
+    cluster.get_simulation().set_cpu_options(
+        name, {.speed = cpu_speed, .steal_fraction = steal_fraction, .steal_pause = {8ms, 40ms}});
+  }
+  cluster.run_for(15s);
+  return cluster.finish_and_list_violations();
+}
+
+TEST(SlowRedirection, MeetsEveryWindowBesideStarvedCoordinators) {
+  EXPECT_THAT(run_with_starved_coordinators(0.05, 0.8), testing::IsEmpty());
+}
+
+TEST(SlowRedirection, DoesNotOverloadTheOtherCoordinatorsOneAfterAnother) {
+  EXPECT_THAT(run_with_starved_coordinators(0.03, 0.5), testing::IsEmpty());
+}
+
 TEST(SlowRedirection, SpreadsOverCoordinatorsSurvivesTheBusiestAndFailsBack) {
   StormCluster cluster({.server_count = 8, .host_count = 40, .coordinator_count = 4}, 500);
   redirect_hosts(cluster, 4);

@@ -84,10 +84,10 @@ void InDoubtRepair::finish_step(Step step, IoResult result, Buffer data) {
     } else {
       deferred_.add_sector(group, strip_layer(range).offset, get_layer(range));
     }
-  } else if (step.operation == Operation::kRead) {
+  } else if (result == IoResult::kOk && step.operation == Operation::kRead) {
     const Operation rewrite = data.empty() ? Operation::kZero : Operation::kWrite;
     add_step(rewrite, group, range, std::move(data));
-  } else if (step.operation == Operation::kBlockStatus) {
+  } else if (result == IoResult::kOk && step.operation == Operation::kBlockStatus) {
     finish_block_status(std::move(step), data);
   }
   --running_count_;

@@ -33,6 +33,8 @@ enum class IoResult : uint8_t {
   kFenced,
   /// Every copy failed its checksum.
   kDataLost,
+  /// Only for a read of an in-doubt repair: its layer is sealed, so it needs no repair.
+  kSealed,
 };
 
 /// Describes one reply of a server.

@@ -67,6 +67,7 @@ void Replicator::submit(Fragment fragment, std::optional<LayerId> repair_layer) 
     const uint64_t generation = is_query(fragment) ? start_query(fragment) : 0;
     start_transfer(reads_.insert(reads_.end(), {.fragment = std::move(fragment),
                                                 .flags = is_repair ? kIoFlagRepairRead : uint8_t{0},
+                                                .is_repair = is_repair,
                                                 .layer = repair_layer,
                                                 .generation = generation}));
     return;
@@ -84,6 +85,7 @@ void Replicator::submit(Fragment fragment, std::optional<LayerId> repair_layer) 
                                                     .payload = std::move(payload),
                                                     .sequence = next_sequence_++,
                                                     .flags = flags,
+                                                    .is_repair = is_repair,
                                                     .layer = repair_layer.value_or(top_layer_)});
   allocation_map_.assign(location, get_pending_state(*write));
   write->generation = allocation_map_.get_generation(location.group);
@@ -343,6 +345,12 @@ std::optional<ServerId> Replicator::choose_read_server(const Transfer& transfer)
 
 void Replicator::handle_reply(TransferHandle transfer, ServerId server, IoStatus status,
                               Buffer data) {
+  // A metadata restore can publish a seal that reached none of the servers that fenced this
+  // session. Every member had the layer's final contents by then, so a rewrite changes nothing.
+  if (status == IoStatus::kSealed && transfer->is_repair &&
+      changes_data(transfer->fragment.operation)) {
+    status = IoStatus::kOk;
+  }
   Attempt& attempt = *std::ranges::find(transfer->attempts, server, &Attempt::server);
   attempt.call = 0;
   attempt.has_succeeded = status == IoStatus::kOk;
@@ -371,8 +379,12 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
   if (status == IoStatus::kNotOpen) {
     callbacks_.on_not_open(server);
   }
-  // A client's read waits while a member is unreachable, or a down server may hold an intact copy.
   const bool is_repair = (transfer->flags & kIoFlagRepairRead) != 0;
+  // A client's read that was sent before the seal is repeated in the top layer.
+  if (status == IoStatus::kSealed && is_repair) {
+    return fail_read(transfer, IoResult::kSealed);
+  }
+  // A client's read waits while a member is unreachable, or a down server may hold an intact copy.
   const bool is_other_server = std::exchange(transfer->refusing_server, server) != server;
   transfer->is_deferred = status == IoStatus::kRetryLater || status == IoStatus::kCorrupt;
   const bool is_counted =
@@ -384,10 +396,7 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
            (is_repair ? kMaxRepairCorruptionCount : kMaxCorruptionCount) ||
        (status == IoStatus::kDisputed && is_repair)) &&
       !changes_data(transfer->fragment.operation)) {
-    auto on_done = std::move(transfer->fragment.on_done);
-    reads_.erase(transfer);
-    on_done(IoResult::kDataLost, {});
-    return;
+    return fail_read(transfer, IoResult::kDataLost);
   }
   if (!transfer->retry_time) {
     const int doublings = std::min(transfer->failure_count++, 8);
@@ -402,6 +411,12 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
       on_blocked != nullptr && is_transfer_blocked(*transfer)) {
     (*on_blocked)();
   }
+}
+
+void Replicator::fail_read(TransferHandle transfer, IoResult result) {
+  auto on_done = std::move(transfer->fragment.on_done);
+  reads_.erase(transfer);
+  on_done(result, {});
 }
 
 void Replicator::retry_transfers() {

@@ -32,6 +32,8 @@ class Replicator {
   /// With `repair_layer`, the fragment uses that layer instead of the top one, a zero leaves a
   /// tombstone over its whole range on every member, and a read of a disputed sector, or of one
   /// that no member can read now, fails with `IoResult::kDataLost` instead of waiting.
+  /// If a server reports that layer as sealed, a read fails with `IoResult::kSealed`, and a write
+  /// completes without that server.
   void submit(Fragment fragment, std::optional<LayerId> repair_layer = std::nullopt);
   /// Does nothing unless `layer` is above the top layer.
   void raise_top_layer(LayerId layer);
@@ -79,6 +81,7 @@ class Replicator {
     /// Of a write. For a held read: the highest sequence that it waits for.
     uint64_t sequence = 0;
     uint8_t flags = 0;
+    bool is_repair = false;
     /// No value for a client's read, which uses the top layer of each attempt.
     std::optional<LayerId> layer;
     /// For a query or zero: the group's generation in the allocation map at the start.
@@ -115,6 +118,7 @@ class Replicator {
   std::optional<ServerId> choose_read_server(const Transfer& transfer) const;
   void handle_reply(TransferHandle transfer, ServerId server, IoStatus status, Buffer data);
   void handle_refusal(TransferHandle transfer, ServerId server, IoStatus status);
+  void fail_read(TransferHandle transfer, IoResult result);
   void retry_transfers();
   void complete_read(TransferHandle transfer, Buffer data);
   void complete_write(TransferHandle transfer);

@@ -455,8 +455,8 @@ TEST_F(LayerAccess, OwnerOfTheDiskCanNeitherReadNorChangeItsSnapshot) {
             pb::OpenReply::FENCED);
   ASSERT_EQ(open_session(disk.get_id(), {}, token), pb::OpenReply::OK);
   EXPECT_EQ(send_request(disk.get_id(), Operation::kRead, 1), IoStatus::kOk);
-  EXPECT_EQ(send_request(disk.get_id(), Operation::kRead, 0), IoStatus::kRetryLater);
-  EXPECT_EQ(send_request(disk.get_id(), Operation::kZero, 0), IoStatus::kRetryLater);
+  EXPECT_EQ(send_request(disk.get_id(), Operation::kRead, 0), IoStatus::kSealed);
+  EXPECT_EQ(send_request(disk.get_id(), Operation::kZero, 0), IoStatus::kSealed);
 }
 
 TEST_F(LayerAccess, RevocationOfAReaderSurvivesARestartAndEndsWithItsSnapshot) {

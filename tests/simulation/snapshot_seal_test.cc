@@ -202,6 +202,61 @@ TEST_P(SealAndRollback, SealRepeatsItsSecondRoundAfterAReplay) {
             "");
 }
 
+/// The parameter is the step of the next session's repair that meets the published seal.
+class SealThatOnlyADownServerKnows : public testing::TestWithParam<Operation> {};
+
+INSTANTIATE_TEST_SUITE_P(, SealThatOnlyADownServerKnows,
+                         testing::Values(Operation::kRead, Operation::kWrite));
+
+TEST_P(SealThatOnlyADownServerKnows, EndsTheRepairOfItsLayerAfterARestore) {
+  SnapshotPool pool({.layout = {.group_count = 1}});
+  pool.create_disk("vm", "aa");
+  const std::string socket = pool.attach_export("vm");
+  CharacterClient client(pool, socket);
+  const std::vector<MetadataEntry> backup = read_metadata(pool);
+  // The write is acknowledged, but stays in doubt. Only server 3 gets the seal's second round.
+  for (const ServerId server : {0, 1, 2}) {
+    SingleGroupCluster::delay_messages(pool.get_server(server), [](const Message& message) {
+      return !message.client.ping().watermarks().empty() ||
+             message.client.open_request().sealed_layer() > 0;
+    });
+  }
+  client.write_text("b");
+  pool.start_request("snapshots", {{"snapshots", {"vm@s"}}});
+  pool.run_for(100ms);
+  crash_managers(pool);
+  pool.get_host(0).crash();
+  pool.get_server(3).crash();
+  size_t dropped_count = 0;
+  for (const ServerId server : {0, 1, 2}) {
+    pool.get_server(server).frame_filter = [&](const Identity&, const Frame& frame) {
+      const bool is_dropped = frame.type == MessageType::kIoRequest &&
+                              frame.decode<IoRequest>()->operation == GetParam();
+      dropped_count += is_dropped ? 1 : 0;
+      return is_dropped ? kDropFrame : kDeliverFrame;
+    };
+  }
+  pool.get_host(0).start();
+  ASSERT_TRUE(pool.wait_until([&] { return dropped_count > 0; }));
+  pool.get_server(3).start();
+  const pb::ClusterMap map = pool.get_map();
+  erase_metadata(pool);
+  ASSERT_TRUE(restore_metadata(pool, backup, map));
+  pool.get_manager(0).start();
+  pool.run_for(10s);
+  const std::vector<std::string> snapshots = pool.list_values("snapshots", "snapshot");
+  ASSERT_EQ(snapshots.size(), 1);
+  for (ServerNode* server : pool.get_servers()) {
+    server->frame_filter = nullptr;
+  }
+  pool.get_network().reset_connections({});
+  CharacterClient next_client(pool, socket);
+  ASSERT_EQ(next_client.read_text(), "ba..");
+  next_client.write_text("c");
+  pool.take_snapshot("vm@next");
+  EXPECT_EQ(pool.read_text(snapshots[0]) + pool.read_text("vm@next"), "ba..ca..");
+}
+
 TEST(SealAndResend, WriteThatTheSocketHolderRepeatsLeavesTheSnapshotAPrefix) {
   SnapshotPool pool({.network = {.retains_streams = true}});
   pool.create_disk("vm", "");

@@ -116,8 +116,7 @@ IoStatus AccessControl::check_request(const IoRequest& request,
       (view.is_read_only() && changes_data(request.operation))) {
     return IoStatus::kFenced;
   }
-  // A read that was sent before the seal is repeated in the top layer.
-  return get_layer(request.offset) < table.sealed_layer() ? IoStatus::kRetryLater : IoStatus::kOk;
+  return get_layer(request.offset) < table.sealed_layer() ? IoStatus::kSealed : IoStatus::kOk;
 }
 
 IoStatus AccessControl::check_session(DiskId disk, Session session,

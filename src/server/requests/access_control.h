@@ -38,7 +38,7 @@ class AccessControl {
   Session get_first_session(DiskId disk) const { return first_sessions_.at(disk); }
   /// Returns `kOk`, `kNotOpen` or `kFenced`.
   IoStatus check_session(DiskId disk, Session session, const std::string& host_name) const;
-  /// Also checks the request's layer, which may be `kRetryLater`, and the session's view.
+  /// Also checks the request's layer, which may be `kSealed`, and the session's view.
   IoStatus check_request(const IoRequest& request, const std::string& host_name) const;
   /// Returns the view of the session that `check_session` accepts for `disk`. Valid until the next
   /// call that is not const.

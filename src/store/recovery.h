@@ -20,6 +20,8 @@ struct RecoveredStore {
   Callback<void(CompletionCallback)> write_repairs;
   /// Those of the writes of `write_repairs` that may hold blocks.
   std::vector<StoredPages> restored_pages;
+  /// See `BlockStore::get_covered_state`. No value without `OpenPolicy::defers_writes`.
+  std::optional<BlockStore::CoveredState> covered_state;
 };
 
 /// Writes nothing to storage that it refuses. The recovered state is durable.

@@ -18,6 +18,10 @@ class LastCommitFixture : public testing::Test {
   void damage_last_write(std::initializer_list<ServerId> servers) {
     cluster.crash_owner();
     cluster.crash_all_servers();
+    corrupt_last_sectors(servers);
+  }
+
+  void corrupt_last_sectors(std::initializer_list<ServerId> servers) {
     for (const ServerId server : servers) {
       SimDevice& device = cluster.get_server(server).device;
       corrupt_sector(device, list_stored_sectors(device).back());
@@ -39,6 +43,12 @@ class LastCommitFixture : public testing::Test {
 class TornCommit : public LastCommitFixture {
  protected:
   void tear_write(std::initializer_list<ServerId> servers) {
+    interrupt_write(servers);
+    corrupt_last_sectors(servers);
+  }
+
+  /// Leaves an intact last commit that no sync mark covers.
+  void interrupt_write(std::initializer_list<ServerId> servers) {
     SingleGroupCluster::delay_messages(cluster.get_host(0), [](const Message&) { return true; });
     // A commit that a peer or etcd has heard of was durable, and cannot be torn.
     std::vector<SimNetwork::PartitionId> partitions;
@@ -49,7 +59,7 @@ class TornCommit : public LastCommitFixture {
       }
     }
     cluster.start_write();
-    damage_last_write(servers);
+    damage_last_write({});
     for (const auto partition : partitions) {
       cluster.get_network().heal(partition);
     }
@@ -67,6 +77,21 @@ class TornCommit : public LastCommitFixture {
 TEST_F(TornCommit, DoesNotWaitForADeadPartner) {
   tear_write({0});
   restart_pool({0, 2, 3});
+  expect_io_without_stall();
+}
+
+// The first recovery applies the commit, but its process ends before it writes the sync mark.
+TEST_F(TornCommit, IsNoRollbackIfItIsDamagedAfterAJoin) {
+  interrupt_write({0});
+  const uint64_t incarnation = cluster.get_map().servers(0).incarnation();
+  for (const ServerId server : {0, 2, 3}) {
+    cluster.get_server(server).start();
+  }
+  ASSERT_TRUE(cluster.get_simulation().run_until(
+      [&] { return cluster.get_map().servers(0).incarnation() != incarnation; }, 10s));
+  cluster.get_server(0).crash(CrashKind::kPowerLoss);
+  corrupt_last_sectors({0});
+  restart_pool({0});
   expect_io_without_stall();
 }
 

@@ -19,10 +19,13 @@ constexpr int kWaiterSpeedup = 10;
 /// Above the disks of one `snapshot create`.
 constexpr size_t kMaxWaiterCount = 1 << 15;
 
+/// The join records this position, so no later recovery of an intact store may end below it.
 StorePosition read_position(const BlockStore& store) {
-  const Result<pb::ClusterMap> saved_map = parse_cluster_map(store.get_label());
+  const std::optional<BlockStore::CoveredState>& covered = store.get_covered_state();
+  const Result<pb::ClusterMap> saved_map =
+      parse_cluster_map(covered ? covered->label : store.get_label());
   return {.saved_epoch = saved_map ? saved_map->epoch() : 0,
-          .sequence = store.get_durable_position()};
+          .sequence = covered ? covered->position : store.get_durable_position()};
 }
 
 }  // namespace

@@ -22,7 +22,8 @@ class PositionRecorder {
   void start() { timer_.start_soon(); }
   /// Returns true once the records have been read. A join requires that.
   bool is_loaded() const { return is_loaded_; }
-  /// Returns the store's position when this process opened it.
+  /// Returns the store's position when this process opened it, without an unacknowledged last
+  /// commit.
   StorePosition get_recovered_position() const { return recovered_position_; }
   /// Returns the highest position that the records have for the process that the map names.
   StorePosition get_recorded_position() const;

@@ -127,6 +127,9 @@ class SlowIndexStore final : public BlockStore {
   void request_checkpoint() override { store_->request_checkpoint(); }
   uint64_t get_store_id() const override { return store_->get_store_id(); }
   uint64_t get_durable_position() const override { return store_->get_durable_position(); }
+  const std::optional<CoveredState>& get_covered_state() const override {
+    return store_->get_covered_state();
+  }
   const std::string& get_label() const override { return store_->get_label(); }
   void set_label(std::string label) override { store_->set_label(std::move(label)); }
   void release_retained(GroupId group, const Extent& extent) override {

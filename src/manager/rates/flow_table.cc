@@ -198,16 +198,22 @@ bool FlowTable::is_current(const HostActivity& host) const {
 }
 
 std::optional<MeasuredMix> FlowTable::measure_reserved_mix() const {
+  std::vector<std::pair<DiskId, const FlowActivity*>> reserved_flows;
+  for (const auto& [disk, flow] : flows_) {
+    if (flow.reservation > 0 && flow.mix) {
+      reserved_flows.emplace_back(disk, &flow);
+    }
+  }
+  // The rounding of the sums depends on their order, and decides whether a new record is stored.
+  std::ranges::sort(reserved_flows);
   FlowMix sum{0, 0};
   double reservation = 0;
   bool is_any_active = false;
-  for (const auto& [disk, flow] : flows_) {
-    if (flow.reservation > 0 && flow.mix) {
-      is_any_active |= flow.is_active() && is_current(*flow.host);
-      reservation += flow.reservation;
-      sum.unit_cost += flow.reservation * flow.mix->unit_cost;
-      sum.write_share += flow.reservation * flow.mix->write_share;
-    }
+  for (const auto& [disk, flow] : reserved_flows) {
+    is_any_active |= flow->is_active() && is_current(*flow->host);
+    reservation += flow->reservation;
+    sum.unit_cost += flow->reservation * flow->mix->unit_cost;
+    sum.write_share += flow->reservation * flow->mix->write_share;
   }
   if (!is_any_active) {
     return std::nullopt;

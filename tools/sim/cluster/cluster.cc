@@ -152,7 +152,10 @@ void SimCluster::create_nodes() {
                            .socket_directory = "/run/" + host.name,
                            .managers = managers,
                            .servers = config.servers,
-                           .coordinators = coordinators});
+                           .coordinators = coordinators,
+                           .is_process_running = [this](const std::string& process) {
+                             return client_processes_.is_running(process);
+                           }});
   }
 }
 

@@ -46,6 +46,8 @@ struct ClusterOptions {
   double max_clock_drift = 0;
   /// A lower one gives a pool whose upgrade is not finalized.
   PoolVersion pool_version = kCurrentPoolVersion;
+  /// Without names, an agent takes each NBD reconnection for a new client.
+  bool names_client_processes = false;
 };
 
 struct DiskOptions {
@@ -81,7 +83,10 @@ class SimCluster {
   Simulation& get_simulation() { return simulation_; }
   SimNetwork& get_network() { return network_; }
   SimMetadata& get_metadata() { return metadata_; }
-  ClientEnvironment get_client_environment() { return {client_process_, *client_network_}; }
+  ClientEnvironment get_client_environment() {
+    return {client_process_, *client_network_,
+            options_.names_client_processes ? &client_processes_ : nullptr};
+  }
   const ClusterOptions& get_options() const { return options_; }
 
   void run_for(Duration duration) { simulation_.run_for(duration); }
@@ -172,6 +177,7 @@ class SimCluster {
   pb::ClusterMap map_;
   DurabilityMonitor durability_monitor_;
   HolderMonitor holder_monitor_{servers_};
+  ClientProcesses client_processes_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<ServerNode*> servers_;
   std::vector<HostNode*> hosts_;

@@ -26,8 +26,12 @@ DiskClient::DiskClient(ClientEnvironment environment, DiskHistory& history, std:
       connect_timer_(environment.process, [this] {
         NbdConnection::Observer& observer = *this;
         connection_ = std::make_unique<NbdConnection>(
-            environment_.network.connect_unix(socket_path_), history_.record.info.name, observer);
+            environment_.network.connect_unix(socket_path_, process_name_),
+            history_.record.info.name, observer);
       }) {
+  if (environment_.named_processes != nullptr) {
+    process_name_ = environment_.named_processes->start_process();
+  }
   if (socket_path_.ends_with(kVhostUserExtension)) {
     start_guest();
   } else {
@@ -101,6 +105,9 @@ void DiskClient::reconnect() {
 
 void DiskClient::close() {
   is_closed_ = true;
+  if (process_name_) {
+    environment_.named_processes->end_process(*process_name_);
+  }
   front_end_.reset();
   guest_.reset();
   handle_disconnected();

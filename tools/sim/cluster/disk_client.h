@@ -8,6 +8,7 @@
 #include <memory>
 #include <string>
 
+#include "sim/cluster/client_processes.h"
 #include "sim/cluster/disk_history.h"
 #include "sim/cluster/nbd_connection.h"
 #include "sim/runtime/network.h"
@@ -19,6 +20,8 @@ namespace flowdisk::sim {
 struct ClientEnvironment {
   SimProcess& process;
   SimNetworkInterface& network;
+  /// Optional. Each `DiskClient` then appears to the agents as a process that ends with `close`.
+  ClientProcesses* named_processes = nullptr;
 };
 
 class DiskClient final : private NbdConnection::Observer {
@@ -78,6 +81,7 @@ class DiskClient final : private NbdConnection::Observer {
   DiskHistory& history_;
   std::string socket_path_;
   uint16_t owner_;
+  std::optional<std::string> process_name_;
   uint32_t connection_number_ = 0;
   size_t queue_depth_ = 16;
   bool uses_stamps_ = true;

@@ -289,8 +289,13 @@ std::vector<std::shared_ptr<Socket>> SimNetworkInterface::list_held_sockets(
   return sockets;
 }
 
-std::unique_ptr<Connection> SimNetworkInterface::connect_unix(const std::string& path) {
-  return Socket::connect(*this, {.address = format_unix_address(path), .is_unix = true}, {});
+std::unique_ptr<Connection> SimNetworkInterface::connect_unix(
+    const std::string& path, const std::optional<std::string>& process_name) {
+  return Socket::connect(*this,
+                         {.address = format_unix_address(path),
+                          .is_unix = true,
+                          .client_process = process_name.value_or(identity_.name)},
+                         {});
 }
 
 }  // namespace flowdisk::sim

@@ -178,7 +178,9 @@ class SimNetworkInterface final : public Network {
                                                 AcceptCallback on_accept) override;
   std::unique_ptr<Connection> connect(const std::string& address,
                                       const ConnectOptions& options) override;
-  std::unique_ptr<Connection> connect_unix(const std::string& path);
+  /// The listener sees `process_name` as its peer, or else the name of this interface's identity.
+  std::unique_ptr<Connection> connect_unix(const std::string& path,
+                                           const std::optional<std::string>& process_name = {});
   /// Returns the connections to `path` that have outlived their process.
   std::vector<std::shared_ptr<Socket>> list_held_sockets(const std::string& path) const;
   Ipc* get_ipc() override { return &ipc_; }

@@ -66,7 +66,7 @@ std::unique_ptr<Connection> Socket::connect(SimNetworkInterface& interface, Rout
   auto server = std::make_shared<Socket>(network, route);
   server->peer_ = client;
   server->peer_identity_ =
-      route.is_unix ? Identity{.name = interface.identity_.name} : interface.identity_;
+      route.is_unix ? Identity{.name = route.client_process} : interface.identity_;
   client->peer_ = server;
   client->peer_identity_ = std::move(expected_peer);
   client->interface_ = &interface;

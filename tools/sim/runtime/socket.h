@@ -18,6 +18,8 @@ struct Route {
   std::optional<uint32_t> path;
   bool is_unix = false;
   bool is_data_link = false;
+  /// Of a Unix socket.
+  std::string client_process;
 };
 
 /// The two ends own each other until both are closed, so bytes in flight outlive their sender.

@@ -49,7 +49,8 @@ ClusterOptions choose_cluster(Random& random, uint64_t seed) {
       .network = {.latency = choose_latency(),
                   .retains_streams = seed >= kFirstRetentionSeed && seed % 2 == 1},
       .metadata = {.latency = choose_latency()},
-      .max_clock_drift = random.generate_bool(0.5) ? 0.04 : 0};
+      .max_clock_drift = random.generate_bool(0.5) ? 0.04 : 0,
+      .names_client_processes = true};
   if (random.generate_bool(0.3)) {
     options.server.scrub_period = 10s;
   }

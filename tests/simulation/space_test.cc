@@ -322,8 +322,15 @@ TEST(Space, OverwritesSucceedAfterNewDataHasUsedTheWholeReserve) {
   EXPECT_TRUE(disk.write_range(kRange));
 }
 
-TEST(SlowSmallOverwrites, DoNotUseUpTheReserveOfAFullPool) {
-  SimCluster cluster(omit_rebuild_reserve({.server_count = 2, .device_bytes = 32 * kMiB}));
+/// The parameter is the store format.
+class SlowSmallOverwrites : public testing::TestWithParam<uint32_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Format, SlowSmallOverwrites,
+                         testing::Values(store::kFirstFormat, store::kSecondFormat));
+
+TEST_P(SlowSmallOverwrites, DoNotUseUpTheReserveOfAFullPool) {
+  SimCluster cluster(select_store_format(
+      GetParam(), omit_rebuild_reserve({.server_count = 2, .device_bytes = 32 * kMiB})));
   SimDisk& disk = cluster.add_disk({.size_bytes = kGiB});
   const ByteRange range = fill_disk(disk);
   disk.start_workload({.queue_depth = 64,
@@ -338,7 +345,11 @@ TEST(SlowSmallOverwrites, DoNotUseUpTheReserveOfAFullPool) {
   // The one error has ended `fill_disk`.
   EXPECT_EQ(count_errors(disk), 1);
   EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
-  EXPECT_TRUE(has_completed);
+  if (GetParam() == store::kFirstFormat) {
+    expect_unless_open_bug("SPACE-8", has_completed, testing::IsTrue());
+  } else {
+    EXPECT_TRUE(has_completed);
+  }
 }
 
 /// The parameter keeps server-0 out for a minute or more, and then ends its fault.

@@ -76,6 +76,36 @@ TEST_F(EvictionChoice, AServerThatReachesNoOtherEvictsItselfIfItIsStillReached) 
   EXPECT_THAT(list_evicted_servers(true), ElementsAre(0));
 }
 
+TEST_F(EvictionChoice, AServerThatReachesAMinorityEvictsItselfIfItIsStillReached) {
+  break_links({0}, {1, 2, 3});
+  EXPECT_THAT(list_evicted_servers(true), ElementsAre(1, 2, 3));
+  get_report(0).mutable_broken_links(1)->set_sends_heartbeats(true);
+  // Servers 1 and 3 show no sign of running. If they ran, they would report their link to server 0.
+  EXPECT_THAT(list_evicted_servers(true), ElementsAre(0, 1, 3));
+  break_links({1, 3}, {0});
+  EXPECT_THAT(list_evicted_servers(true), ElementsAre(0));
+  reports.clear();
+  for (const ServerId neighbor : {1, 2, 3}) {
+    break_link(0, neighbor).set_sends_heartbeats(true);
+  }
+  EXPECT_THAT(list_evicted_servers(true), ElementsAre(0));
+}
+
+TEST_F(EvictionChoice, AMinorityEvictsTheOthersAfterSettlingUnlessItsConnectedHostsAreSilent) {
+  break_links({0, 4}, {1, 2, 3});
+  for (const auto& [connected_count, reached_count] : {std::pair(4, 3), {4, 2}, {0, 0}}) {
+    for (const ServerId server : {0, 4}) {
+      set_host_counts(server, connected_count, reached_count);
+    }
+    EXPECT_THAT(list_evicted_servers(), IsEmpty());
+    EXPECT_THAT(list_evicted_servers(true), ElementsAre(1, 2, 3));
+  }
+  for (const ServerId server : {0, 4}) {
+    set_host_counts(server, 4, 0);
+  }
+  EXPECT_THAT(list_evicted_servers(true), IsEmpty());
+}
+
 TEST_F(EvictionChoice, ADeviceProblemCountsUnlessAllDevicesAreLateOrMostHaveOne) {
   set_device_fault(1, true);
   set_device_fault(2, true);

@@ -24,8 +24,7 @@ These were compared on paper. Only the last was built.
 | **The members of a placement group: one grants, and all record** | A host uses a token only after every member has recorded it, under the group's epoch. The member that stays knows the whole window, and continues at once. No server needs a lease. |
 
 The member that has been in the group longest grants. A restart counts as a new join, which needed `Member.restart_epoch`: without it, a restart of all servers
-exceeded 1,292 windows in `PrimaryFault`. A member that does not know the window waits until 6.1 s after its join. It counts from its own adoption of the map, so it waits too little if the previous members
-learned of that map much later, and then both failed (LIMIT-20, open).
+exceeded 1,292 windows in `PrimaryFault`. A member that does not know the window waits for 6.1 s.
 
 The host carries the grant to the other members in its next message. That costs a second round trip, but no protocol between servers.
 
@@ -35,6 +34,33 @@ The host carries the grant to the other members in its next message. That costs 
 | --- | --- | --- | --- |
 | FAIL-30, by an independent test (model-labelled): restarts in turn stalled a policy for 28 to 30 s | I had assumed that a member stays for 6 s. Each primary left before its wait had ended, and its successor began another. | While a member is that new, the primary's receipts carry its window in steps of 100 ms, and what is left of its own wait. Hosts relay them. | `RestartsInTurn`: 0.1 s, and 6.6 s after a restart of the whole pool |
 | LIMIT-12's script: a read every 26.7 s instead of 23 s | A pause of the servers ended the accounts, and every request went to the end of the queue. | A draw carries its request's wait, which backdates the start tag. | `RequestsKeepTheirOrder*`: under 23 s, from over 38 s |
+
+### When the wait starts (LIMIT-20)
+
+The wait first counted from the member's own adoption of the map. Both previous members and a host can be cut off from that map, and keep granting. After 8 s of that,
+a restart of one and a crash of the other made the substitute the primary, with its wait already over. `NewMemberWaitsUntilThePreviousMembersHaveStoppedGranting` measured 132% of the limit.
+
+| Option | Verdict |
+| --- | --- |
+| Count from the member's promotion | A rebuild takes hours, and an idle policy passes no history meanwhile. |
+| Let a host report that all members have answered | An idle policy has no host that asks, so its first request after any join would wait 6 s. |
+| **Count from the copy of the fences, and answer no draw before** | A source sends them only in the present group epoch. Writes rely on the same proof that the earlier epochs have ended. |
+
+A restarted full copy has that proof already. The stalls of `PrimaryFault` and `RestartsInTurn` keep their bounds.
+
+### Two waits in turn (FAIL-31)
+
+A run on processes stalled a policy for 12.1 s. Two restarts of all servers, 5.5 s apart, give the same 12.1 s in the simulator. The second successor cannot tell a predecessor that
+was still waiting from one that has just granted a whole window to a host that is now silent. These options were compared on paper, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Hosts keep the primary's promise to grant nothing before the end of its wait. | It helps only if the successor joins before that end. The observed stall is a crash just before it, and a join after it. |
+| The primary also promises a slow start. | That moves the same edge by the length of the promise, and delays large requests by as much. |
+| A marker in etcd before the first grant | The policy would stall whenever etcd has no quorum. |
+| A marker in each member's store, with the boot's clock | It works within one boot, and would have to reach a substitute that has become the primary. It adds a stored format, and a rollback of the store would break P4 instead. |
+
+It stays open as an expected failure. In both outages the policy's group has no running replica, so P3 does not cover them.
 
 ## What a token counts
 

@@ -5,6 +5,7 @@
 #include "placement/ledger_group.h"
 #include "protocol/attachment_token.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -252,6 +253,57 @@ TEST_P(RestartsInTurn, PassTheWindowOn) {
   RecordProperty("stall", std::to_string(stall));
   EXPECT_LT(stall, GetParam() ? 8 : 1);
   pool.expect_limit();
+}
+
+TEST(LimitLedger, NewMemberWaitsUntilThePreviousMembersHaveStoppedGranting) {
+  LedgerPool pool(500, 2, {.server_count = 6, .host_count = 1, .layout = {.group_count = 1}});
+  crash_managers(pool);
+  const ServerId first = pool.get_ledger_group().members(0).server();
+  const ServerId second = pool.get_ledger_group().members(1).server();
+  const std::vector<std::string> side{"host-0", pool.get_server(first).get_name(),
+                                      pool.get_server(second).get_name()};
+  const auto isolate_from_other_side = [&](const std::string& machine) {
+    for (const LinkFilter& link : pool.list_outgoing_links(side)) {
+      if (link.source == machine) {
+        pool.get_network().block_both_ways(link);
+      }
+    }
+  };
+  // Neither member nor the host learns of the map that replaces the second member.
+  pool.get_network().block_both_ways({side[1], SimMetadata::kMachine});
+  isolate_from_other_side(side[0]);
+  isolate_from_other_side(side[2]);
+  ASSERT_TRUE(pool.get_simulation().run_until(
+      [&] { return !pool.get_map().servers(static_cast<int>(second)).is_up(); }, 10s));
+  isolate_from_other_side(side[1]);
+  pool.run_for(8s);
+  ASSERT_TRUE(
+      pool.get_disk(1).get_client().execute_request(check::RequestType::kRead, {0, 12 * kMiB}));
+  pool.get_server(second).crash();
+  pool.get_server(first).restart();
+  pool.get_network().heal_all();
+  pool.get_disk(0).start_workload(kSectorReads);
+  EXPECT_LT(LedgerPool::measure_stall(pool.get_disk(0), pool.run_period(12s)), 8);
+  pool.expect_limit();
+}
+
+// The second restart ends the first wait just before its first grant.
+TEST(LimitLedger, TwoRestartsOfAllMembersStallForOneWait) {
+  LedgerPool pool(500, 2);
+  crash_managers(pool);
+  pool.get_disk(0).start_workload(kSectorReads);
+  pool.run_for(2s);
+  const double start = pool.get_seconds();
+  for (const Duration delay : {5500ms, 10'000ms}) {
+    for (ServerNode* server : pool.get_servers()) {
+      server->restart();
+    }
+    pool.run_for(delay);
+  }
+  pool.expect_limit();
+  const double stall = LedgerPool::measure_stall(pool.get_disk(0), {start, pool.get_seconds()});
+  EXPECT_LT(stall, 13);
+  expect_unless_open_bug("FAIL-31", stall, testing::Lt(10));
 }
 
 class RandomLedgerFaults : public testing::TestWithParam<uint64_t> {};

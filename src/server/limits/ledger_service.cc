@@ -19,6 +19,26 @@ LedgerService::LedgerService(EventLoop& loop, const MapReplica& maps) : loop_(lo
 void LedgerService::handle_map() {
   update_complete_epoch();
   recent_maps_.emplace_back(loop_.now(), maps_.get_map().epoch());
+  for (GroupId group = 0; group < static_cast<GroupId>(maps_.get_map().groups_size()); ++group) {
+    const pb::Member* member = maps_.find_own_member(group);
+    if (member == nullptr) {
+      continue;
+    }
+    if (const Epoch epoch = get_process_join_epoch(*member); joins_[group].epoch != epoch) {
+      joins_[group] = {epoch};
+    }
+    if (joins_[group].epoch <= kFirstEpoch) {
+      joins_[group].unknown_end_time = Time::min();
+    } else if (is_full_copy(*member)) {
+      handle_fences(group);
+    }
+  }
+}
+
+// A source sends its fences only in the present group epoch, so it has left the earlier ones.
+void LedgerService::handle_fences(GroupId group) {
+  std::optional<Time>& end_time = joins_.at(group).unknown_end_time;
+  end_time = end_time.value_or(loop_.now() + kHistoryLifetime);
 }
 
 void LedgerService::update_complete_epoch() {
@@ -27,15 +47,6 @@ void LedgerService::update_complete_epoch() {
        recent_maps_.pop_front()) {
     complete_epoch_ = recent_maps_.front().second;
   }
-}
-
-Time LedgerService::get_unknown_end_time(Epoch join_epoch) const {
-  if (join_epoch <= complete_epoch_) {
-    return Time::min();
-  }
-  const auto map = std::ranges::find_if(
-      recent_maps_, [join_epoch](const auto& entry) { return entry.second >= join_epoch; });
-  return (map != recent_maps_.end() ? map->first : loop_.now()) + kHistoryLifetime;
 }
 
 void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& connection,
@@ -47,18 +58,20 @@ void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& conne
     const GroupId group_id = select_ledger_group(map, draw.ledger_token());
     const pb::Group& group = map.groups(static_cast<int>(group_id));
     const pb::Member* own_member = maps_.find_own_member(group_id);
-    Policy* policy = own_member != nullptr && group.epoch() == draw.group_epoch()
-                         ? open_account(draw, connection->host_name)
-                         : nullptr;
+    const Join* join = own_member != nullptr ? &joins_.at(group_id) : nullptr;
+    // Like a write, a draw waits until a new member has the fences.
+    Policy* policy =
+        join != nullptr && join->unknown_end_time && group.epoch() == draw.group_epoch()
+            ? open_account(draw, connection->host_name)
+            : nullptr;
     if (policy == nullptr) {
       continue;
     }
     policy->owners.at(draw.account()).connection = connection;
     const bool is_primary = select_ledger_primary(group).server() == own_member->server();
     LimitLedger& ledger = policy->ledger;
-    if (const Epoch join_epoch = get_process_join_epoch(*own_member);
-        std::exchange(policy->join_epoch, join_epoch) != join_epoch) {
-      ledger.reset_history(get_unknown_end_time(join_epoch));
+    if (std::exchange(policy->join_epoch, join->epoch) != join->epoch) {
+      ledger.reset_history(*join->unknown_end_time);
     }
     if (!is_primary && draw.has_history()) {
       ledger.adopt_history(draw.history(), loop_.now());

@@ -21,11 +21,16 @@ class LedgerService {
 
   /// Call it after each adopted map.
   void handle_map();
+  /// Call it when this server has copied the fences of `group`.
+  void handle_fences(GroupId group);
   /// `connection` has a `host_name`.
   void handle_draws(const std::shared_ptr<InboundConnection>& connection,
                     const pb::LedgerMessage& message);
 
  private:
+  /// The first members of a new pool have no predecessor.
+  static constexpr Epoch kFirstEpoch = 1;
+
   struct Owner {
     std::string host_name;
     /// Of the latest draw.
@@ -39,9 +44,15 @@ class LedgerService {
     Epoch join_epoch = 0;
   };
 
+  /// This process's membership in one group.
+  struct Join {
+    Epoch epoch = 0;
+    /// Until then, the window may have tokens of earlier group epochs. No value while those epochs
+    /// may continue on members that lack the map.
+    std::optional<Time> unknown_end_time;
+  };
+
   void update_complete_epoch();
-  /// Returns until when the window may have tokens from before a join in `join_epoch`.
-  Time get_unknown_end_time(Epoch join_epoch) const;
   /// Returns null if `draw` would open an account beyond the bounds.
   Policy* open_account(const pb::LedgerDraw& draw, const std::string& host_name);
   /// Sends the receipts of the grants, except that of `answered_id`.
@@ -55,11 +66,11 @@ class LedgerService {
   std::map<std::string, Policy> policies_;
   /// By host.
   std::map<std::string, size_t> account_counts_;
+  std::map<GroupId, Join> joins_;
   /// The adoption times of the maps after `complete_epoch_`.
   std::deque<std::pair<Time, Epoch>> recent_maps_;
-  /// A member since this map epoch has recorded every token of the present window. The first
-  /// members of a new pool have no predecessor.
-  Epoch complete_epoch_ = 1;
+  /// A member since this map epoch gets no history.
+  Epoch complete_epoch_ = kFirstEpoch;
   Timer expiry_timer_{loop_, [this] { expire_accounts(); }};
 };
 

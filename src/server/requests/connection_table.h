@@ -21,6 +21,7 @@ class ConnectionTable {
 
   void add_connection(std::unique_ptr<Connection> accepted);
   void handle_map() { ledgers_.handle_map(); }
+  void handle_fences(GroupId group) { ledgers_.handle_fences(group); }
   /// Sends a `pb::ServerNotice` to every host.
   void notify_all_hosts() { notify_hosts_since(Time::min()); }
   /// The same for the connections that have recently sent a frame.

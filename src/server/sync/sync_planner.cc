@@ -37,8 +37,12 @@ std::map<GroupId, std::vector<StoredRange>> list_superseded_doubts(const BlockSt
 
 }  // namespace
 
-SyncPlanner::SyncPlanner(const ServerContext& context, PeerMonitor& monitor, Task on_finished)
-    : context_(context), monitor_(monitor), on_finished_(std::move(on_finished)) {}
+SyncPlanner::SyncPlanner(const ServerContext& context, PeerMonitor& monitor, Task on_finished,
+                         Callback<void(GroupId)> on_fences)
+    : context_(context),
+      monitor_(monitor),
+      on_finished_(std::move(on_finished)),
+      on_fences_(std::move(on_fences)) {}
 
 bool SyncPlanner::has_copied_fences(GroupId group) const {
   return entries_.at(group).has_copied_fences || !is_enforced(SafetyRule::kCopyFences);
@@ -217,6 +221,7 @@ void SyncPlanner::add_source(GroupId group, Entry& entry, ServerId source, Sourc
     return;
   }
   entry.has_copied_fences = true;
+  on_fences_(group);
   entry.source_bytes = 0;
   for (const auto& [server, other] : entry.sources) {
     entry.source_bytes += other.group_bytes;

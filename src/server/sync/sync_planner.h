@@ -22,8 +22,10 @@ namespace flowdisk {
 
 class SyncPlanner {
  public:
-  /// `on_finished` runs when `list_finished_groups` has grown.
-  SyncPlanner(const ServerContext& context, PeerMonitor& monitor, Task on_finished);
+  /// `on_finished` runs when `list_finished_groups` has grown, and `on_fences` when the sources of
+  /// a group have sent their fences.
+  SyncPlanner(const ServerContext& context, PeerMonitor& monitor, Task on_finished,
+              Callback<void(GroupId)> on_fences);
 
   /// Returns true if this incomplete member may accept the group's requests.
   bool has_copied_fences(GroupId group) const;
@@ -104,6 +106,7 @@ class SyncPlanner {
   const ServerContext context_;
   PeerMonitor& monitor_;
   Task on_finished_;
+  Callback<void(GroupId)> on_fences_;
   RollbackRepair rollback_repair_{context_, monitor_.get_links()};
   CursorKeeper cursor_keeper_{context_, monitor_.get_links()};
   std::map<GroupId, Entry> entries_;

@@ -14,6 +14,8 @@ namespace {
 
 /// Before the stored cursor, for a store that loses its last commits.
 constexpr uint64_t kSpareSegmentCount = 2;
+/// Of one segment. Each counts towards the bounds of the journals, even if it repeats another.
+constexpr size_t kMaxUnmergedRangeCount = 512;
 
 }  // namespace
 
@@ -69,8 +71,8 @@ std::optional<JournalCursor> ChangeJournal::issue_cursor(GroupId group,
   Journal& journal = found->second;
   while (stored_cursor.journal_id == journal.first.journal_id && journal.segments.size() > 1 &&
          journal.first.segment + kSpareSegmentCount < stored_cursor.segment) {
-    journal.range_count -= journal.segments.front().size();
-    range_count_ -= journal.segments.front().size();
+    journal.range_count -= journal.segments.front().count_ranges();
+    range_count_ -= journal.segments.front().count_ranges();
     journal.segments.pop_front();
     ++journal.first.segment;
   }
@@ -82,12 +84,12 @@ std::optional<JournalCursor> ChangeJournal::issue_cursor(GroupId group,
 std::optional<std::vector<StoredRange>> ChangeJournal::list_changes(GroupId group,
                                                                     JournalCursor cursor,
                                                                     ExtentKey start,
-                                                                    size_t max_count) const {
+                                                                    size_t max_count) {
   const auto found = journals_.find(group);
   if (found == journals_.end()) {
     return std::nullopt;
   }
-  const Journal& journal = found->second;
+  Journal& journal = found->second;
   if (cursor.journal_id != journal.first.journal_id || cursor.segment < journal.first.segment ||
       cursor.segment - journal.first.segment >= journal.segments.size()) {
     return std::nullopt;
@@ -96,7 +98,8 @@ std::optional<std::vector<StoredRange>> ChangeJournal::list_changes(GroupId grou
   std::vector<std::pair<ExtentKey, uint64_t>> parts;
   for (size_t index = cursor.segment - journal.first.segment; index < journal.segments.size();
        ++index) {
-    const Segment& segment = journal.segments[index];
+    merge_ranges(journal, journal.segments[index]);
+    const RangeMap& segment = journal.segments[index].merged_ranges;
     auto part = segment.upper_bound(start);
     if (part != segment.begin() &&
         ExtentKey{std::prev(part)->first.disk, std::prev(part)->second} > start) {
@@ -165,25 +168,36 @@ void ChangeJournal::start_segments() {
   });
 }
 
+void ChangeJournal::merge_ranges(Journal& journal, Segment& segment) {
+  const size_t previous_count = segment.count_ranges();
+  RangeMap& ranges = segment.merged_ranges;
+  for (auto [start, end] : segment.unmerged_ranges) {
+    auto next = ranges.upper_bound({start.disk, end});
+    while (next != ranges.begin()) {
+      const auto touching = std::prev(next);
+      if (touching->first.disk != start.disk || touching->second < start.offset) {
+        break;
+      }
+      start = std::min(start, touching->first);
+      end = std::max(end, touching->second);
+      next = ranges.erase(touching);
+    }
+    ranges.insert(next, {start, end});
+  }
+  segment.unmerged_ranges.clear();
+  journal.range_count -= previous_count - ranges.size();
+  range_count_ -= previous_count - ranges.size();
+}
+
 void ChangeJournal::add_range(Journal& journal, DiskId disk, ByteRange layered_range) {
   const ByteRange range = strip_layer(layered_range);
   Segment& segment = journal.segments.back();
-  const size_t previous_count = segment.size();
-  ExtentKey start{disk, range.offset};
-  uint64_t end = range.end();
-  auto next = segment.upper_bound({disk, end});
-  while (next != segment.begin()) {
-    const auto touching = std::prev(next);
-    if (touching->first.disk != disk || touching->second < start.offset) {
-      break;
-    }
-    start = std::min(start, touching->first);
-    end = std::max(end, touching->second);
-    next = segment.erase(touching);
+  segment.unmerged_ranges.emplace_back(ExtentKey{disk, range.offset}, range.end());
+  ++journal.range_count;
+  ++range_count_;
+  if (segment.unmerged_ranges.size() == kMaxUnmergedRangeCount) {
+    merge_ranges(journal, segment);
   }
-  segment.insert(next, {start, end});
-  journal.range_count += segment.size() - previous_count;
-  range_count_ += segment.size() - previous_count;
   if (journal.range_count > kMaxGroupRangeCount || range_count_ > kMaxRangeCount) {
     const GroupId largest = std::ranges::max_element(journals_, {}, [](const auto& entry) {
                               return entry.second.range_count;

@@ -49,11 +49,18 @@ class ChangeJournal {
   /// keys from `start` on, ascending and disjoint. The list is empty only at the end. Returns
   /// nothing for a refused cursor.
   std::optional<std::vector<StoredRange>> list_changes(GroupId group, JournalCursor cursor,
-                                                       ExtentKey start, size_t max_count) const;
+                                                       ExtentKey start, size_t max_count);
 
  private:
   /// From the start of each range to its end offset. The ranges neither overlap nor touch.
-  using Segment = absl::btree_map<ExtentKey, uint64_t>;
+  using RangeMap = absl::btree_map<ExtentKey, uint64_t>;
+  struct Segment {
+    RangeMap merged_ranges;
+    /// The latest ones. Most segments are small and never read, so they merge none.
+    std::vector<std::pair<ExtentKey, uint64_t>> unmerged_ranges;
+
+    size_t count_ranges() const { return merged_ranges.size() + unmerged_ranges.size(); }
+  };
   struct Journal {
     /// Of the first element of `segments`.
     JournalCursor first;
@@ -71,6 +78,7 @@ class ChangeJournal {
   bool needs_segments(GroupId group) const;
   void start_segments();
   void add_range(Journal& journal, DiskId disk, ByteRange layered_range);
+  void merge_ranges(Journal& journal, Segment& segment);
   void drop_journal(GroupId group);
 
   EventLoop& loop_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/object_pool.h"
 
 namespace flowdisk {
 
@@ -30,11 +31,11 @@ void Storage::read_and_verify(uint64_t offset, Buffer destination, BlockChecksum
                               VerificationCallback on_done) {
   Buffer reference = destination;
   read(offset, std::move(reference),
-       [destination = std::move(destination), blocks = std::move(blocks),
-        on_done = std::move(on_done)](Result<> result) mutable {
+       move_to_pool([destination = std::move(destination), blocks = std::move(blocks),
+                     on_done = std::move(on_done)](Result<> result) mutable {
          on_done(result ? Result<bool>(verify_blocks(destination.span(), blocks))
                         : std::unexpected(std::move(result.error())));
-       });
+       }));
 }
 
 void Storage::write_parts(uint64_t offset, std::vector<Buffer> parts, bool is_durable,

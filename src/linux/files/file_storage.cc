@@ -12,6 +12,7 @@
 #include <numeric>
 
 #include "base/lifetime.h"
+#include "base/object_pool.h"
 #include "linux/files/device_geometry.h"
 #include "linux/files/file_operations.h"
 #include "linux/loop/ring.h"
@@ -140,10 +141,11 @@ class FileStorage final : public Storage {
       }
       entry->rw_flags = flags;
     };
-    ring_.start(prepare, lifetime_.guard([this, request = std::move(request),
-                                          vectors = std::move(vectors)](int result, bool) mutable {
-      handle_transferred(std::move(request), result);
-    }));
+    ring_.start(
+        prepare,
+        move_to_pool(lifetime_.guard(
+            [this, request = std::move(request), vectors = std::move(vectors)](
+                int result, bool) mutable { handle_transferred(std::move(request), result); })));
   }
 
   void queue_copy(Transfer request) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/lifetime.h"
+#include "base/object_pool.h"
 #include "qos/capacity_estimator.h"
 #include "qos/device_scheduler.h"
 #include "qos/inflight_window.h"
@@ -291,7 +292,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       model_->start_job(entry, entry.store_slot, entry.arrival_time);
     }
     started_entries_.push_back(entry);
-    entry.job->start(lifetime_.guard([this, &entry] {
+    entry.job->start(move_to_pool(lifetime_.guard([this, &entry] {
       // The latency of several accesses in turn would enlarge the window.
       entry.store_slot.is_latency_sample &= entry.job->index_read_units == 0;
       store_window_.release(entry.store_slot, loop_.now());
@@ -300,7 +301,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
       }
       complete_stage(entry);
       batch_timer_.start_soon();
-    }));
+    })));
   }
 
   /// The flow of a surplus job pays for them. Those of due jobs lower what admission allows.

@@ -1,5 +1,6 @@
 #include "server/requests/io_service.h"
 
+#include "base/object_pool.h"
 #include "base/safety_rule.h"
 #include "placement/merge.h"
 #include "placement/pool_version.h"
@@ -66,7 +67,7 @@ absl::flat_hash_map<DiskId, Version> collect_newest_doubts(const BlockStore& sto
 
 }  // namespace
 
-class IoService::Job final : public PinnedJob {
+class IoService::Job final : public PinnedJob, public Pooled<Job> {
  public:
   Job(IoService& service, const std::shared_ptr<InboundConnection>& connection,
       const IoRequest& request, Buffer data)

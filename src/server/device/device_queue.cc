@@ -245,8 +245,10 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   }
 
   void start_jobs(Time now) {
-    while (has_room(true)) {
-      const bool is_log_full = schedule_maintenance();
+    bool is_log_full = false;
+    // The check takes about 2,000 instructions, and a client's read does not change its result.
+    for (bool needs_check = true; has_room(true);) {
+      is_log_full = needs_check ? schedule_maintenance() : is_log_full;
       for (; !is_log_full && !held_writes_.empty(); held_writes_.pop_front()) {
         scheduler_.push(*held_writes_.front(), now);
       }
@@ -256,6 +258,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
         return;
       }
       auto& entry = static_cast<Entry&>(*job);
+      needs_check = entry.tag.is_write || entry.tag.job_class != JobClass::kClient;
       if (entry.job->is_cancelled()) {
         finish_entry(entry);
       } else if (is_log_full && entry.tag.is_write && reason == Reason::kDue) {

@@ -27,16 +27,11 @@ uint64_t LeafList::get_block_mask(uint64_t begin, uint64_t end) {
 }
 
 size_t LeafList::find_leaf(LayerId layer, uint64_t sector, size_t first_index) const {
-  const auto starts_at_or_before = [&](const Slot& slot) {
+  const Slot* const first = slots_.begin() + first_index;
+  const Slot* const next = std::partition_point(first, slots_.end(), [&](const Slot& slot) {
     return slot.layer < layer || (slot.layer == layer && slot.sector <= sector);
-  };
-  // A search through many layers usually continues at the next leaf.
-  if (first_index + 1 >= slots_.size() || !starts_at_or_before(slots_[first_index + 1])) {
-    return first_index + (first_index < slots_.size() && slots_[first_index].layer < layer ? 1 : 0);
-  }
-  const Slot* const next = std::partition_point(&slots_[first_index + 1], slots_.end(),  //
-                                                starts_at_or_before);
-  return next - slots_.begin() - (next[-1].layer == layer ? 1 : 0);
+  });
+  return next - slots_.begin() - (next != first && next[-1].layer == layer ? 1 : 0);
 }
 
 void LeafList::insert_leaf(size_t index, LayerId layer, uint64_t sector, MemtableLeaf leaf) {

@@ -41,8 +41,7 @@ bool covers_query(std::span<const RunEntry> entries, const RunQuery& query) {
 
 void add_older_entries(RunEntries& newer, std::span<const RunEntry> older, RunEntries& scratch) {
   if (newer.empty() || older.empty()) {
-    newer.insert(newer.end(), older.begin(), older.end());
-    return;
+    return append_entries(newer, older);
   }
   scratch.resize(0);
   auto next = newer.begin();
@@ -69,7 +68,7 @@ void add_older_entries(RunEntries& newer, std::span<const RunEntry> older, RunEn
       sector = gap_end;
     }
   }
-  scratch.insert(scratch.end(), next, newer.end());
+  append_entries(scratch, {next, newer.end()});
   newer.swap(scratch);
 }
 

@@ -103,6 +103,13 @@ void sort_by_layer(std::span<RunEntry> entries);
 /// *Sector order* is by partition, sector and layer.
 void sort_by_sector(std::span<RunEntry> entries);
 
+/// `RunEntries::insert` takes about 100 instructions more.
+inline void append_entries(RunEntries& entries, std::span<const RunEntry> added) {
+  for (const RunEntry& source : added) {
+    entries.push_back(source);
+  }
+}
+
 template <typename Predicate>
 void erase_entries(RunEntries& entries, Predicate predicate) {
   entries.erase(std::remove_if(entries.begin(), entries.end(), predicate), entries.end());

@@ -52,7 +52,7 @@ void RunWriter::add_group(std::span<const RunEntry> entries) {
         sizeof(NodeHeader);
     leaf_capacity_count_ = std::max(options_.limits.entry_count, 2 * leaf_entries_.size());
   }
-  leaf_entries_.insert(leaf_entries_.end(), entries.begin(), entries.end());
+  append_entries(leaf_entries_, entries);
 }
 
 void RunWriter::finish_leaf(ByteSpan body, RunKey limit) {

@@ -5,6 +5,32 @@
 namespace flowdisk::store {
 namespace {
 
+TEST(IndexPartitionLayers, AnIntervalSelectsExactlyItsLayers) {
+  constexpr LayerId kLayerCount = 7;
+  const auto get_mask = [](std::span<const Partition::Layer> layers) {
+    unsigned mask = 0;
+    for (const Partition::Layer& layer : layers) {
+      mask |= 1U << layer.id;
+    }
+    return mask;
+  };
+  for (unsigned mask = 0; mask < 1U << kLayerCount; ++mask) {
+    Partition partition;
+    for (LayerId layer = 0; layer < kLayerCount; ++layer) {
+      if ((mask >> layer & 1) != 0) {
+        partition.layers.push_back({layer});
+      }
+    }
+    ASSERT_EQ(get_mask(partition.find_layers({})), mask);
+    for (LayerId first = 0; first <= kLayerCount; ++first) {
+      for (LayerId last = 0; last <= kLayerCount; ++last) {
+        ASSERT_EQ(get_mask(partition.find_layers({first, last})),
+                  mask >> first << first & ((2U << last) - 1));
+      }
+    }
+  }
+}
+
 /// The parameter is true for the encoding of a base.
 using IndexPartitions = testing::TestWithParam<bool>;
 

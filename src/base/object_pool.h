@@ -51,11 +51,16 @@ class PoolAllocator {
 
 /// A base class, with which `new` and `delete` of the final class `Derived` use its pool.
 template <typename Derived>
-struct Pooled {
+class Pooled {
+ public:
   static void* operator new(size_t) { return PoolAllocator<Derived>::allocate(1); }
   static void operator delete(void* address) {
     PoolAllocator<Derived>::deallocate(static_cast<Derived*>(address), 1);
   }
+
+ private:
+  friend Derived;
+  Pooled() = default;
 };
 
 template <typename Value, typename... Arguments>

@@ -12,6 +12,7 @@ namespace flowdisk {
 namespace {
 
 struct PooledValue final : Pooled<PooledValue> {
+  PooledValue() = default;
   std::array<uint64_t, 256> words{};
 };
 

@@ -126,6 +126,8 @@ class AttachedDisk {
   bool is_draining_ = false;
   /// True while an open session is exclusive.
   bool is_exclusive_ = false;
+  /// The previous owner had released the disk, and this attach epoch has had no other session.
+  bool is_only_session_ = false;
   /// The latest session that has become exclusive, and the time of that.
   Session exclusive_session_;
   Time exclusive_time_;

@@ -107,6 +107,23 @@ TEST_F(MigrationFault, AnAbortDuringTheWaitOfALimitAddsNoSecondWait) {
   EXPECT_TRUE(write_sector(*source));
 }
 
+TEST_F(MigrationFault, OwnerWhoseSessionEndsBeforeItsFencesPassesTheReleaseOn) {
+  attach_both_hosts(/*limit=*/50);
+  ASSERT_TRUE(source->execute_request(RequestType::kRead, {0, kMiB}));
+  cluster.cut_direct_paths(1);
+  for (CoordinatorNode* coordinator : cluster.get_coordinators()) {
+    cluster.get_network().block_both_ways({"host-1", coordinator->get_name()});
+  }
+  destination->submit_request(RequestType::kRead, kSector);
+  cluster.run_for(100ms);
+  ASSERT_EQ(call_api_checked(cluster, "GET", "/v1/disks/vm").at("host"), "host-1");
+  destination->close();
+  cluster.run_for(100ms);
+  EXPECT_TRUE(source->execute_request(RequestType::kWrite, kSector, 3s));
+  EXPECT_TRUE(source->execute_request(RequestType::kRead, {0, kMiB}));
+  EXPECT_EQ(check::check_limits(disk->get_record()).exceeded_count, 0);
+}
+
 /// The parameter is the milliseconds from the destination's request to the abort.
 class AbortedTransfer : public MigrationFault, public testing::WithParamInterface<int> {};
 

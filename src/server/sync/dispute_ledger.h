@@ -21,6 +21,9 @@ struct Dispute {
   bool has_one_suspect = false;
 };
 
+/// Returns the resident group that stores the disputes of `group`.
+inline GroupId get_dispute_group(GroupId group) { return group | GroupId{1} << 31; }
+
 class DisputeLedger {
  public:
   DisputeLedger(BlockStore& store, GroupId group) : store_(store), group_(group) {}
@@ -39,7 +42,7 @@ class DisputeLedger {
   void clear_suspect(DiskId disk, ByteRange range, Session session);
 
  private:
-  GroupId get_ledger_group() const { return group_ | GroupId{1} << 31; }
+  GroupId get_ledger_group() const { return get_dispute_group(group_); }
 
   BlockStore& store_;
   GroupId group_;

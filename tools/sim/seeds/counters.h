@@ -80,6 +80,7 @@ enum class Counter : uint8_t {
   kPartialLeaves,
   kExpiredLeaves,
   kDisputedMerges,
+  kDisputedSectors,
   kNestedMerges,
   kMerges,
 };
@@ -156,6 +157,7 @@ inline constexpr auto kCounterNames = std::to_array<std::string_view>({
     "leaves of a slow server from some groups",
     "leaves that ended in a rebuild",
     "merges with disputed sectors",
+    "disputed sectors at the start of these merges",
     "merges that replaced another merge",
     "merges",
 });

@@ -13,6 +13,7 @@
 #include "placement/merge.h"
 #include "placement/neighborhood.h"
 #include "placement/voluntary_eviction.h"
+#include "server/sync/dispute_ledger.h"
 #include "sim/cluster/slow_index_store.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
@@ -308,9 +309,22 @@ class SeedRun {
       if (find_merge(group) != nullptr &&
           list_merged_servers(group) != list_merged_servers(before)) {
         ++result_.counters[Counter::kMerges];
-        result_.counters[Counter::kDisputedMerges] += has_arbiters(group) ? 1 : 0;
+        if (has_arbiters(group)) {
+          ++result_.counters[Counter::kDisputedMerges];
+          count_disputed_sectors(index, cluster_.get_server(group.merge().servers(0)));
+        }
         result_.counters[Counter::kNestedMerges] += find_merge(before) != nullptr ? 1 : 0;
       }
+    }
+  }
+
+  /// Misses the merges whose base has crashed since it proposed them.
+  void count_disputed_sectors(GroupId group, const ServerNode& base) {
+    if (const BlockStore* store = base.is_running() ? base.get_role().get_store() : nullptr) {
+      store->visit_layers(
+          {get_dispute_group(group), {}, kLastExtentKey}, [&](const Extent& extent) {
+            result_.counters[Counter::kDisputedSectors] += extent.range.length / kSectorBytes;
+          });
     }
   }
 

@@ -52,11 +52,23 @@ CHOICES = dict(
     rollback=["yes", "yes", "yes", "no"],
     move=["no", "no", "detach", "force"],
     later_power_loss=["no", "no", "yes"],
+    later_snapshot=["no", "yes"],
 )
 
 
 class WrongAnswer(Exception):
     pass
+
+
+def check_labels(uri: str, expected: dict[int, str], step: str, may_wait: bool) -> None:
+    labels = dict(zip(OFFSETS, read_labels(reconnect_nbd(uri), OFFSETS, 9 if may_wait else 60)))
+    print(f"  {step}: {list(labels.values()).count('timeout')} of {len(labels)} reads wait")
+    if wrong_reads := {
+        offset: (expected[offset], label)
+        for offset, label in labels.items()
+        if label != expected[offset] and not (may_wait and label == "timeout")
+    }:
+        raise WrongAnswer(f"{step}: offset: (expected, read) {wrong_reads}")
 
 
 class ReplayTest:
@@ -87,15 +99,13 @@ class ReplayTest:
                 raise WrongAnswer("expected a write to complete within 75 s")
 
     def check_blocks(self, step: str, may_wait: bool) -> None:
-        handle = reconnect_nbd(self.uri)
-        labels = dict(zip(OFFSETS, read_labels(handle, OFFSETS, 9 if may_wait else 60)))
-        print(f"  {step}: {list(labels.values()).count('timeout')} of {len(labels)} reads wait")
-        if wrong_reads := {
-            offset: (self.labels[offset], label)
-            for offset, label in labels.items()
-            if label != self.labels[offset] and not (may_wait and label == "timeout")
-        }:
-            raise WrongAnswer(f"{step}: offset: (expected, read) {wrong_reads}")
+        check_labels(self.uri, self.labels, step, may_wait)
+
+    def check_snapshot(self, name: str, expected: dict[int, str], may_wait: bool) -> None:
+        target = [name, "--host", "host-2"]
+        uri = self.pool.run("snapshot", "attach", *target).stdout.strip()
+        check_labels(uri, expected, f"snapshot {name}", may_wait)
+        self.pool.run("snapshot", "detach", *target, "--force", check=False)
 
     def start_nodes(self, *nodes: str) -> None:
         if stopped_nodes := set(nodes) - set(self.pool.get_process_ids()):
@@ -181,6 +191,11 @@ class ReplayTest:
             self.move_disk(choices["move"] == "force")
         self.check_blocks("after the restart", may_wait=True)
         self.start_nodes("etcd-0")
+        snapshot, snapshot_labels = f"vm@later{self.request_count}", None
+        if choices["later_snapshot"] == "yes" and choices["manager"] == "up":
+            if pool.run("snapshot", "create", snapshot, check=False).returncode == 0:
+                snapshot_labels = dict(self.labels)
+                self.check_snapshot(snapshot, snapshot_labels, may_wait=True)
         self.change_blocks(reconnect_nbd(self.uri), 10, late_server)
         if choices["later_power_loss"] == "yes":
             time.sleep(LOCAL_SAVE_SECONDS)
@@ -193,6 +208,8 @@ class ReplayTest:
         self.check_blocks("with all servers", may_wait=False)
         pool.wait_until_ready(200)
         self.check_blocks("in the healed pool", may_wait=False)
+        if snapshot_labels:
+            self.check_snapshot(snapshot, snapshot_labels, may_wait=False)
 
     def move_disk(self, is_forced: bool) -> None:
         """The former host runs and reaches the manager, as D4 requires."""
@@ -210,7 +227,7 @@ def main(_is_control: bool) -> tuple[bool, str]:
     forced = dict(pair.split("=") for pair in get_option("--force", "").split(",") if pair)
     if unknown := [pair for pair in forced.items() if pair[1] not in CHOICES.get(pair[0], [])]:
         raise SetupError(f"--force {unknown}: expected choices of {CHOICES}")
-    with LocalPool(server_iops=0, server_size="32M", hosts=2) as pool:
+    with LocalPool(server_iops=0, server_size="32M", hosts=3) as pool:
         test = ReplayTest(pool, seed)
         for index in range(round_count):
             rng = random.Random(f"{seed}/{index}")

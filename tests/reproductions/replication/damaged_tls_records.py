@@ -56,7 +56,7 @@ class Proxy:
         self.is_control = is_control
         self.outcomes: collections.Counter[tuple[str, str, str]] = collections.Counter()
 
-    async def relay_records(self, reader, writer, damage: str, is_damaged: asyncio.Event) -> None:
+    async def relay_records(self, reader, writer, damage: str, is_damaged: asyncio.Future) -> None:
         with contextlib.suppress(asyncio.IncompleteReadError, ConnectionError):
             # The handshake has fewer than 20 records.
             for _ in range(random.randint(20, 400)):
@@ -64,7 +64,7 @@ class Proxy:
             if damage:
                 records = await read_record(reader), await read_record(reader)
                 writer.write(damage_records(damage, *records))
-                is_damaged.set()
+                is_damaged.set_result(None)
             while data := await reader.read(1 << 16):
                 writer.write(data)
 
@@ -73,22 +73,29 @@ class Proxy:
             socket.SOL_IP, SO_ORIGINAL_DST, 16
         )
         port, packed_address = struct.unpack("!2xH4s8x", address)
-        peer_reader, peer_writer = await asyncio.open_connection(
-            socket.inet_ntoa(packed_address), port
-        )
-        damage, is_damaged = "" if self.is_control else random.choice(DAMAGES), asyncio.Event()
+        try:
+            peer_reader, peer_writer = await asyncio.open_connection(
+                socket.inet_ntoa(packed_address), port
+            )
+        except ConnectionError:
+            return host_writer.close()
+        damage = "" if self.is_control else random.choice(DAMAGES)
+        is_damaged = asyncio.get_running_loop().create_future()
         directions = [(host_reader, peer_writer), (peer_reader, host_writer)]
         receiver = random.choice(["host", "server"])
         sent, answered = directions if receiver == "server" else reversed(directions)
         sender_end = asyncio.create_task(self.relay_records(*sent, damage, is_damaged))
         receiver_end = asyncio.create_task(self.relay_records(*answered, "", is_damaged))
-        ends, options = [sender_end, receiver_end], dict(return_when=asyncio.FIRST_COMPLETED)
-        await asyncio.wait([*ends, asyncio.create_task(is_damaged.wait())], **options)
-        if is_damaged.is_set():
+        await asyncio.wait(
+            [sender_end, receiver_end, is_damaged], return_when=asyncio.FIRST_COMPLETED
+        )
+        if is_damaged.done():
             await asyncio.wait([receiver_end], timeout=CLOSE_TIMEOUT_SECONDS)
             self.outcomes[damage, receiver, "closed" if receiver_end.done() else "open"] += 1
         else:
             self.outcomes["none", receiver, "closed"] += 1
+        for task in sender_end, receiver_end:
+            task.cancel()
         host_writer.close()
         peer_writer.close()
 

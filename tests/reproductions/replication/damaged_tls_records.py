@@ -135,7 +135,8 @@ def main(is_control: bool) -> tuple[bool, str]:
         )
         rules = (
             "table ip proxy {\nchain out {\ntype nat hook output priority -100;\nmeta skgid"
-            f" {pool.get_group_id('host-0')} tcp dport {{ {ports} }} redirect to :{PROXY_PORT}\n}}\n}}\n"
+            f" {pool.get_group_id('host-0')} tcp dport {{ {ports} }}"
+            f" redirect to :{PROXY_PORT}\n}}\n}}\n"
         )
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         pool.released_nodes = {node["name"] for node in nodes if node["role"] == released_role}

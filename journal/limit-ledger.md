@@ -60,7 +60,7 @@ was still waiting from one that has just granted a whole window to a host that i
 | A marker in etcd before the first grant | The policy would stall whenever etcd has no quorum. |
 | A marker in each member's store, with the boot's clock | It works within one boot, and would have to reach a substitute that has become the primary. It adds a stored format, and a rollback of the store would break P4 instead. |
 
-It stays open as an expected failure. In both outages the policy's group has no running replica, so P3 does not cover them.
+In 59 seeds of 16 crashes and restarts of single servers, no stall exceeded 2.5 s. The double outage stays open as an expected failure. In both outages the policy's group has no running replica, so P3 does not cover them.
 
 ## What a token counts
 
@@ -75,6 +75,10 @@ The queue is ordered by finish tags, so that a small request does not wait for o
 
 A wrong guess was that this bounds the wait of small requests. Two requests of 32 MiB at a limit of 1,000 came up in a row, each waited a window for room, and a third disk stalled for 9.0 s.
 Each further one would add 5 s. A request that has waited 1 s now passes a large one if that still has room within a window: 4.0 s.
+
+Backlogged disks with equal requests have equal tags, so noise decided their order in each round: a refund of prefetched tokens missed a request that was already queued, and ties went by rounding and account id.
+With 20 disks at 1 MiB, a round takes 14.4 s, but one disk waited 18.7 to 21.3 s in 12 seeds, above the test's bound of 19.4 s in 7. The test's own seed had hidden that, until it ran in store format 1.
+The refund now reaches the queued request, and ties go by arrival: 14.4 to 14.5 s. The two changes were not measured apart.
 
 A request above a window's budget pays in installments, in its disk's turns. Emptying the window around it, as a single disk's limiter does, would stall the other disks for 10 s.
 

@@ -1,5 +1,7 @@
 #include "qos/limit_ledger.h"
 
+#include <cmath>
+
 namespace flowdisk {
 namespace {
 
@@ -16,6 +18,8 @@ constexpr Duration kBypassDelay = 1s;
 constexpr Duration kHistoryStep = 100ms;
 constexpr int kMaxHistoryChargeCount = 128;
 constexpr double kRoundingTolerance = 1e-11;
+/// Far above the rounding error of a tag, which is about 1e-9 after a year at the limit.
+constexpr double kTagResolution = 1e-6;
 
 Duration convert_to_duration(double fraction) {
   return from_seconds(std::min(fraction, 1.0) * to_seconds(kLedgerWindow));
@@ -49,7 +53,7 @@ void LimitLedger::apply_draw(const pb::LedgerDraw& draw, bool is_primary, Time n
   if (std::exchange(group_epoch_, draw.group_epoch()) != draw.group_epoch()) {
     // A grant under the earlier epoch would be unknown to a new member.
     while (!queue_.empty()) {
-      dequeue_request(queue_.begin()->second);
+      dequeue_request(queue_.begin()->account);
     }
   }
   if (draw.revision() >= revision_) {
@@ -98,6 +102,9 @@ void LimitLedger::update_totals(Account& account, const pb::LedgerDraw& draw, Ti
   account.released = account.released + refund;
   const double refund_fraction = get_fraction(refund).get_larger();
   account.service_tag -= std::min(refund_fraction, 1.0);
+  if (account.request) {
+    account.request->start_tag -= std::min(refund_fraction, 1.0);
+  }
   pacing_time_ = std::max(pacing_time_, now - kLedgerWindow) - convert_to_duration(refund_fraction);
 
   const RequestCost charge =
@@ -118,16 +125,18 @@ bool LimitLedger::is_oversized(const Request& request) const {
 }
 
 void LimitLedger::enqueue_request(AccountId id, Request request) {
-  request.finish_tag =
+  const double finish_tag =
       request.start_tag + (is_oversized(request) ? convert_to_fraction(kQuantum)
                                                  : get_fraction(request.minimum).get_larger());
-  queue_.emplace(request.finish_tag, id);
+  // Equal requests of backlogged disks tie, and rounding errors must not reorder their turns.
+  request.position = {std::round(finish_tag / kTagResolution), request.arrival_time, id};
+  queue_.insert(request.position);
   accounts_.at(id).request = request;
 }
 
 void LimitLedger::dequeue_request(AccountId id) {
   if (const auto request = std::exchange(accounts_.at(id).request, std::nullopt)) {
-    queue_.erase({request->finish_tag, id});
+    queue_.erase(request->position);
   }
 }
 
@@ -140,7 +149,7 @@ std::vector<LimitLedger::AccountId> LimitLedger::grant_requests(Time now) {
       next_grant_time_ = start_time;
       break;
     }
-    const AccountId id = queue_.begin()->second;
+    const AccountId id = queue_.begin()->account;
     const double allowance =
         convert_to_fraction(kQuantum + (now - std::max(pacing_time_, now - kLimitBurst)));
     if (is_oversized(*accounts_.at(id).request) ? pay_installment(id, now, changed_ids)
@@ -158,15 +167,15 @@ std::vector<LimitLedger::AccountId> LimitLedger::grant_requests(Time now) {
 
 bool LimitLedger::bypass_first_request(Time now, std::vector<AccountId>& changed_ids) {
   const double first_fraction =
-      get_fraction(accounts_.at(queue_.begin()->second).request->minimum).get_larger();
+      get_fraction(accounts_.at(queue_.begin()->account).request->minimum).get_larger();
   if (first_fraction <= convert_to_fraction(kLimitBurst)) {
     return false;
   }
-  for (const auto [tag, id] : queue_) {
+  for (const auto [tag, arrival_time, id] : queue_) {
     const Request& request = *accounts_.at(id).request;
     const double fraction = get_fraction(request.minimum).get_larger();
     // The first request then still has room within one window.
-    if (request.arrival_time <= now - kBypassDelay && fraction < first_fraction &&
+    if (arrival_time <= now - kBypassDelay && fraction < first_fraction &&
         bypassed_fraction_ + fraction <= 1 - first_fraction &&
         grant_tokens(id, /*allowance=*/0, now, changed_ids)) {
       bypassed_fraction_ += fraction;
@@ -214,10 +223,10 @@ LimitLedger::Payment& LimitLedger::select_payment(Time now) {
     return *payment_;
   }
   Time oldest_time = Time::max();
-  for (const auto& [tag, id] : queue_) {
+  for (const auto& [tag, arrival_time, id] : queue_) {
     const Request& request = *accounts_.at(id).request;
-    if (is_oversized(request) && request.arrival_time < oldest_time) {
-      oldest_time = request.arrival_time;
+    if (is_oversized(request) && arrival_time < oldest_time) {
+      oldest_time = arrival_time;
       payment_ = {.account = id, .request_id = request.id, .start_time = now};
     }
   }

@@ -41,14 +41,20 @@ class LimitLedger {
   bool is_empty() const { return accounts_.empty() && charges_.empty(); }
 
  private:
+  struct QueuePosition {
+    double rounded_finish_tag = 0;
+    Time arrival_time;
+    AccountId account = 0;
+
+    auto operator<=>(const QueuePosition&) const = default;
+  };
   struct Request {
     uint64_t id = 0;
     RequestCost minimum;
     RequestCost maximum;
     Time arrival_time;
     double start_tag = 0;
-    /// The key in `queue_`.
-    double finish_tag = 0;
+    QueuePosition position;
   };
   struct Account {
     Epoch group_epoch = 0;
@@ -119,7 +125,7 @@ class LimitLedger {
   std::deque<Charge> charges_;
   WindowFraction charged_fraction_;
   /// Weighted fair queuing, by finish tag. Tags are in windows.
-  std::set<std::pair<double, AccountId>> queue_;
+  std::set<QueuePosition> queue_;
   double virtual_time_ = 0;
   /// What has bypassed the first request since one was last served.
   double bypassed_fraction_ = 0;

@@ -99,9 +99,9 @@ TEST(LimitLedger, HoldsWithLargeRequestsOfManyDisks) {
   // Seven requests fit into a window.
   RecordProperty("rate", std::to_string(pool.measure_total_rate(period)));
   EXPECT_GE(pool.measure_total_rate(period), 0.95 * 7 * 128 / 5);
-  // One request of each disk takes 14.4 s, and a turn may begin anywhere in a window.
+  // One request of each disk takes 14.4 s, and the disks keep their order.
   for (const auto& disk : pool.get_disks()) {
-    EXPECT_LT(LedgerPool::measure_stall(*disk, period), 14.4 + 5) << disk->get_name();
+    EXPECT_LT(LedgerPool::measure_stall(*disk, period), 15) << disk->get_name();
   }
   pool.expect_limit();
 }

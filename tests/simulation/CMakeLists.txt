@@ -9,10 +9,18 @@ gtest_discover_tests(
   TEST_FILTER "${damage_tests}"
   PROPERTIES ENVIRONMENT FLOWDISK_TEST_TINY_CACHE=1
   DISCOVERY_MODE PRE_TEST)
+# A pool keeps format 1 until its upgrade is finalized. These suites check what a store holds.
+set(first_format_filter
+    ${damage_tests} *SafetyRules.* *Merge*.* *Disputed*.* *RetainedVersion.* *WriteInDoubt.*
+    *Rebuild.* *CatchUpJournal.* *PlannedRestart.* *Corruption.* *Repair.* *Scrub.* *LostSectors.*
+    *LastCopy.* *LastServer.* *OldStore*.* *StaleStore.* *Rollback*.* *Damaged*.* *Fencing.*
+    *StoreOwner*.* Space.* *FullPool.* *Substitute.* *WritesWithoutSpace.* RangeRequests.*Trim*
+    TombstoneSweep.* ScatteredTrims.*)
+list(JOIN first_format_filter ":" first_format_filter)
 gtest_discover_tests(
   simulation_test
   TEST_PREFIX simulation.format1.
   TEST_LIST first_format_tests
-  TEST_FILTER "${damage_tests}:RangeRequests.*Trim*:TombstoneSweep.*:ScatteredTrims.*:StaleStore.*"
+  TEST_FILTER "${first_format_filter}-*Slow*"
   PROPERTIES ENVIRONMENT FLOWDISK_TEST_FIRST_FORMAT=1
   DISCOVERY_MODE PRE_TEST)

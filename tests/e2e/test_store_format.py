@@ -31,6 +31,14 @@ def compute_crc32c(data):
     return value ^ 0xFFFFFFFF
 
 
+def mix_bits(value):
+    """The finalizer of SplitMix64."""
+    value %= 1 << 64
+    for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB)):
+        value = (value ^ value >> shift) * factor % (1 << 64)
+    return value ^ value >> 31
+
+
 def has_valid_checksum(header):
     return header[8:12] == struct.pack("<I", compute_crc32c(header[:8] + bytes(4) + header[12:]))
 
@@ -92,7 +100,7 @@ def read_file_pages(device, manifest):
     for page in range(page_count):
         slot = page // 60 * 64 + page % 60
         payload, checksum = struct.unpack_from("<4092sI", slots, slot * PAGE_BYTES)
-        assert checksum == compute_crc32c(struct.pack("<QQ", file_id, page) + payload)
+        assert checksum == compute_crc32c(struct.pack("<Q", mix_bits(file_id + page)) + payload)
         payloads.append(payload)
     return payloads
 

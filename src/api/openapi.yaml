@@ -1041,7 +1041,7 @@ components:
         reason:
           type: string
           description: Why the flow is unmet, failing, throttled or unknown.
-          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, pool_full, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving, write_access_lost, migrated, io_error, invalid_request]
+          enum: [none, overcommitted, slow_server, server_network, server_cpu, queue_depth, overlapping_requests, pool_full, failover, coordinator_capacity, host_stalled, host_network, manager_unavailable, limit, bandwidth, fair_share, host_silent, not_serving, write_access_lost, migrated, io_error, invalid_request]
         cause_node: {type: string, nullable: true, description: The node that is responsible for an unmet reservation.}
         path: {type: string, enum: [direct, redirected]}
         iops: {type: number}

@@ -24,12 +24,14 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
     return request_.operation == Operation::kWrite || request_.operation == Operation::kZero;
   }
   uint64_t get_client_id() const { return request_.client_id; }
-  /// Two writes of one range must reach the session in the order of their submission.
+  /// Overlapping writes must reach the session in the order of their submission.
   bool must_precede(const DiskRequest& later) const {
-    return request_.range == later.range && request_.operation == Operation::kWrite &&
+    return request_.range.overlaps(later.range) && request_.operation == Operation::kWrite &&
            later.operation == Operation::kWrite;
   }
   bool must_precede(const SplitRequest& later) const { return must_precede(later.request_); }
+  /// Returns true for a read that overlaps a write in flight.
+  bool follows_write() const { return request_.ignored_sectors.any(); }
   bool is_large() const { return is_large_request(request_); }
   /// A zero or block status counts as one unit of bytes, here and in `get_sent_bytes`.
   uint64_t get_length() const { return has_data() ? request_.range.length : kUnitBytes; }

@@ -5,6 +5,7 @@
 #include <span>
 #include <utility>
 
+#include "placement/pool_version.h"
 #include "qos/control_periods.h"
 #include "qos/rate_budget.h"
 #include "qos/saturation.h"
@@ -192,7 +193,7 @@ void CauseAnalyzer::attribute_host(const DueTotals& sum, Duration host_delay,
 }
 
 // Each period counts with its mean latency, so that a brief incident outweighs the time around it.
-Diagnosis CauseAnalyzer::diagnose_periods() const {
+Diagnosis CauseAnalyzer::diagnose_periods(bool has_overlaps) const {
   double total = 0;
   std::map<pb::UnmetCause, double> cause_losses;
   std::map<Diagnosis, double> losses;
@@ -205,11 +206,17 @@ Diagnosis CauseAnalyzer::diagnose_periods() const {
   }
   // The nodes with one cause count together, under the name of the worst.
   losses.try_emplace({pb::CAUSE_QUEUE_DEPTH});
-  cause_losses[pb::CAUSE_QUEUE_DEPTH] = kMinLossFraction * total;
+  // So far it has the device time of the periods in which no server was slower than its peers.
+  double& unexplained_loss = cause_losses[pb::CAUSE_QUEUE_DEPTH];
+  unexplained_loss = has_overlaps ? unexplained_loss : kMinLossFraction * total;
   const auto get_rank = [&](const auto& entry) {
     return std::pair(cause_losses.at(entry.first.cause), entry.second);
   };
-  return std::ranges::max_element(losses, {}, get_rank)->first;
+  const Diagnosis& diagnosis = std::ranges::max_element(losses, {}, get_rank)->first;
+  return has_overlaps && diagnosis.cause == pb::CAUSE_QUEUE_DEPTH &&
+                 is_upgrade_finalized(*pool_.get_map())
+             ? Diagnosis{pb::CAUSE_OVERLAPPING_REQUESTS}
+             : diagnosis;
 }
 
 // Striping spreads requests evenly, so they accumulate at the servers that are slower than the
@@ -298,7 +305,8 @@ Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) c
     return {pb::CAUSE_LIMIT};
   }
   // A backlogged flow's requests are due, so without any only its own limit has held it back.
-  return periods_.empty() ? Diagnosis{pb::CAUSE_LIMIT} : diagnose_periods();
+  return periods_.empty() ? Diagnosis{pb::CAUSE_LIMIT}
+                          : diagnose_periods(is_recent(sample.overlap_time));
 }
 
 }  // namespace flowdisk::host

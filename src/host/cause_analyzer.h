@@ -51,7 +51,8 @@ class CauseAnalyzer {
   /// accounts for.
   Duration attribute_paths(const std::vector<DueTotals>& totals, Period& period) const;
   void attribute_host(const DueTotals& sum, Duration host_delay, Period& period) const;
-  Diagnosis diagnose_periods() const;
+  /// A disk that `has_overlaps` cannot answer any delay with more requests.
+  Diagnosis diagnose_periods(bool has_overlaps = false) const;
   /// Slow servers change the map and miss pings too, without any failure.
   Diagnosis diagnose_failover(Time now) const;
   Diagnosis diagnose_devices(const std::vector<DueTotals>& totals) const;

@@ -64,7 +64,7 @@ Operation get_operation(Command command) {
   }
 }
 
-/// Gives each write the payload of the last one of its run.
+/// Gives each sector of a write the data of the latest write to it that may have taken effect.
 void share_run_payloads(std::span<LoggedRequest> requests) {
   std::vector<frontend::Access> accesses;
   for (const auto& [slot, header, payload, received_bytes] : requests) {
@@ -74,9 +74,16 @@ void share_run_payloads(std::span<LoggedRequest> requests) {
     accesses.push_back(is_missing ? frontend::Access{}
                                   : frontend::Access{get_operation(header.command), header.range});
   }
-  const std::vector<size_t> run_ends = frontend::find_run_ends(accesses);
+  const auto later_writes = frontend::find_later_writes(accesses);
   for (size_t index = 0; index < requests.size(); ++index) {
-    requests[index].payload = requests[run_ends[index]].payload;
+    frontend::SectorOverlay overlay(accesses[index].range);
+    for (const auto& [later_index, range] : later_writes[index]) {
+      const uint64_t offset = range.offset - accesses[later_index].range.offset;
+      overlay.add_source(range, requests[later_index].payload.span().subspan(offset));
+    }
+    if (Buffer& payload = requests[index].payload; overlay.get_sectors().any()) {
+      payload = overlay.fill_remaining_sectors({&payload, 1});
+    }
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/buffer.h"
 #include "base/layers.h"
+#include "base/sector_mask.h"
 #include "placement/cluster_map.h"
 #include "placement/striping.h"
 #include "protocol/client.pb.h"
@@ -73,6 +74,8 @@ struct Fragment {
   Striping::Location location;
   /// For a write.
   Buffer data;
+  /// For a read: the caller discards these, so the result waits for no write to them.
+  SectorMask ignored_sectors;
   FragmentSchedule schedule;
   uint16_t weight = 1;
   /// The `IoRequest::flags` that concern scheduling.
@@ -227,6 +230,8 @@ struct ServerState {
   Duration transit_time{};
   Duration transit_delay{};
   Duration common_delay{};
+  /// The mean time in the server of this host's recent due writes, from their deadlines.
+  Duration write_residence{};
   DueTotals due_totals;
   /// From `pb::ServerNotice`. A server of version 0.1.0 sends no delay.
   std::optional<Duration> queue_delay;

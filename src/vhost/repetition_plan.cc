@@ -1,6 +1,7 @@
 #include "vhost/repetition_plan.h"
 
-#include <ranges>
+#include <algorithm>
+#include <set>
 
 #include "frontend/request.h"
 
@@ -20,43 +21,90 @@ frontend::Access read_access(RepetitionPlan::Position position, DescriptorChain&
 
 }  // namespace
 
-void RepetitionPlan::add_requests(std::span<const Position> requests, uint64_t disk_bytes) {
+void RepetitionPlan::add_requests(std::span<const Position> requests, uint64_t disk_bytes,
+                                  bool includes_passed_reads) {
   std::vector<frontend::Access> accesses;
   // No agent has started more.
-  for (const Position& position :
-       requests | std::views::take(frontend::kMaxConnectionRequestCount)) {
+  requests = requests.first(std::min(requests.size(), frontend::kMaxConnectionRequestCount));
+  for (const Position& position : requests) {
     DescriptorChain chain;
     accesses.push_back(read_access(position, chain, disk_bytes));
   }
-  const std::vector<size_t> run_ends = frontend::find_run_ends(accesses);
-  for (size_t index = 0; index < run_ends.size(); ++index) {
-    if (run_ends[index] != index) {
+  const std::set planned(requests.begin(), requests.end());
+  const auto later_writes = frontend::find_later_writes(accesses, includes_passed_reads);
+  for (size_t index = 0; index < later_writes.size(); ++index) {
+    std::vector<Source> sources;
+    for (const auto& [later_index, range] : later_writes[index]) {
+      if (accesses[index].is_run_read()) {
+        passed_reads_[requests[index]].writes.push_back(requests[later_index]);
+      } else {
+        sources.push_back({requests[later_index], range});
+      }
+    }
+    if (!sources.empty()) {
       // An earlier plan may reach beyond `requests`.
-      const auto further = sources_.find(requests[run_ends[index]]);
-      sources_[requests[index]] =
-          further != sources_.end() ? further->second : requests[run_ends[index]];
+      std::vector<Source>& all_sources = sources_[requests[index]];
+      std::erase_if(all_sources,
+                    [&](const Source& source) { return planned.contains(source.position); });
+      all_sources.insert(all_sources.begin(), sources.begin(), sources.end());
     }
   }
 }
 
-void RepetitionPlan::replace_data(Position position, const BlockRequest& request,
-                                  DescriptorChain& chain, uint64_t disk_bytes) const {
-  const auto source = sources_.find(position);
-  if (source == sources_.end() || !request.operation) {
+void RepetitionPlan::replace_data(Position position, ByteRange range, std::span<std::byte> data,
+                                  uint64_t disk_bytes) const {
+  const auto sources = sources_.find(position);
+  if (sources == sources_.end()) {
     return;
   }
-  // The guest can have changed either request.
-  DescriptorChain source_chain;
-  if (read_access(source->second, source_chain, disk_bytes)
-          .is_same_run({*request.operation, request.range})) {
-    chain.readable = std::move(source_chain.readable);
+  for (const Source& source : sources->second) {
+    const auto contains_source = [&](ByteRange outer) {
+      return outer.offset <= source.range.offset && source.range.end() <= outer.end();
+    };
+    // The guest can have changed either request.
+    DescriptorChain chain;
+    if (const frontend::Access write = read_access(source.position, chain, disk_bytes);
+        write.is_run_write() && contains_source(write.range) && contains_source(range)) {
+      chain.readable.skip_bytes(source.range.offset - write.range.offset);
+      chain.readable.read_bytes(
+          data.subspan(source.range.offset - range.offset, source.range.length));
+    }
+  }
+}
+
+bool RepetitionPlan::postpone_read(Position position) {
+  const auto read = passed_reads_.find(position);
+  if (read == passed_reads_.end()) {
+    return false;
+  }
+  return read->second.is_postponed = true;
+}
+
+std::vector<RepetitionPlan::Position> RepetitionPlan::record_admission(Position position) {
+  std::vector<Position> released_reads;
+  for (auto& [read_position, read] : passed_reads_) {
+    std::erase(read.writes, position);
+    if (read.writes.empty() && read.is_postponed) {
+      released_reads.push_back(read_position);
+    }
+  }
+  std::erase_if(passed_reads_, [](const auto& entry) { return entry.second.writes.empty(); });
+  return released_reads;
+}
+
+void RepetitionPlan::return_reads() {
+  for (auto& [position, read] : passed_reads_) {
+    read.is_postponed = false;
   }
 }
 
 void RepetitionPlan::remove_queue(const Virtqueue& queue) {
-  std::erase_if(sources_, [&](const auto& entry) {
-    return entry.first.queue == &queue || entry.second.queue == &queue;
-  });
+  for (auto& [position, sources] : sources_) {
+    std::erase_if(sources, [&](const Source& source) { return source.position.queue == &queue; });
+  }
+  const auto is_in_queue = [&](const auto& entry) { return entry.first.queue == &queue; };
+  std::erase_if(sources_, is_in_queue);
+  std::erase_if(passed_reads_, is_in_queue);
 }
 
 }  // namespace flowdisk::vhost

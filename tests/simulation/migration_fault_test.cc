@@ -193,8 +193,8 @@ class BlockedSourceWrite : public MigrationFault {
   BlockedSourceWrite() {
     attach_both_hosts();
     cluster.isolate_machines({"host-0"});
-    // A write of the same range would execute together with the next one.
-    source->submit_request(RequestType::kWrite, {kSector.offset, 2 * kSector.length});
+    // A smaller write would execute together with the next one.
+    source->submit_request(RequestType::kWrite, {kSector.offset, 2 * kMaxFragmentBytes});
     submit_source_write();
     overwrite_on_destination();
   }

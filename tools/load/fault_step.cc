@@ -53,6 +53,8 @@ FaultStep read_step(TableReader& table, const ClusterShape& cluster, double star
     if (step.speed == 0) {
       table.fail("speed", "required key is missing");
     }
+  } else if (step.action == "stop") {
+    step.is_planned = table.get_boolean("planned", false);
   } else if (step.action == "move") {
     const std::vector<std::string> hosts = read_node_names(table, "destination", cluster, "host");
     if (hosts.size() != 1) {
@@ -122,7 +124,7 @@ class FaultTracker {
       return;
     }
     if (!select_nodes(step, "server").empty()) {
-      fault.is_failover = true;
+      fault.is_failover = !step.is_planned;
       fault.stall_goal = is_stuck || step.action == "pause" ? kSilentFailureStallGoalSeconds
                                                             : kCrashStallGoalSeconds;
       return;

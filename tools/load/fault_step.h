@@ -25,6 +25,8 @@ struct FaultStep {
   std::string destination;
   /// Of "command": the arguments of `flowdisk`.
   std::vector<std::string> arguments;
+  /// Of "stop": as in a reboot, which is no failover.
+  bool is_planned = false;
   /// The step leaves some data without a path or replica until the next node is restored.
   bool is_outage = false;
   /// A slowdown after which the server has to be evicted.

@@ -58,6 +58,8 @@ Arguments format_arguments(const FaultStep& step) {
     arguments.insert(arguments.end(), {"--path", step.path, "--mode", step.mode});
   } else if (step.action == "slow") {
     arguments.push_back(fmt::format("--speed={}", step.speed));
+  } else if (step.is_planned) {
+    arguments.push_back("--planned");
   }
   return arguments;
 }

@@ -44,6 +44,8 @@ std::string_view get_cause_name(pb::UnmetCause cause) {
       return "host_network";
     case pb::CAUSE_QUEUE_DEPTH:
       return "queue_depth";
+    case pb::CAUSE_OVERLAPPING_REQUESTS:
+      return "overlapping_requests";
     case pb::CAUSE_POOL_FULL:
       return "pool_full";
     default:
@@ -77,6 +79,8 @@ std::string_view get_cause_remedy(pb::UnmetCause cause, bool has_vhost_user_clie
       return has_vhost_user_client ? "raise the guest's queue depth, or lower the reservation"
                                    : "attach the disk with '--protocol vhost-user', or raise the "
                                      "client's queue depth";
+    case pb::CAUSE_OVERLAPPING_REQUESTS:
+      return "spread the client's concurrent requests over more blocks, or lower the reservation";
     case pb::CAUSE_POOL_FULL:
       return "trim or purge disks, or add servers";
     default:

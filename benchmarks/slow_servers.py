@@ -51,7 +51,7 @@ def run_scenario(name: str, cores: list[int], seed: int, overrides: list[str]) -
     broken = [line.split()[0] for line in process.stdout.splitlines() if " BROKEN " in line]
     return (
         f"{name}: met {figures['windows_met_share']:.1%}"
-        f" lowest {figures['lowest_reservation_ratio']:.0%}"
+        f" lowest {figures.get('lowest_reservation_ratio', 1):.0%}"
         f" utilization {figures['utilization']:.0%}"
         f" stall {figures['longest_stall_seconds']:.1f} s"
         f" broken {broken} {' '.join(server_events[:MAX_EVENT_COUNT])}"

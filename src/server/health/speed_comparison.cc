@@ -50,10 +50,10 @@ constexpr std::string_view kCpuResource = "CPU";
 constexpr std::string_view kNetworkResource = "network";
 constexpr std::string_view kDeviceResource = "device";
 
-bool is_late(double own_seconds, const pb::SpeedReport& peers) {
-  const double late_seconds = to_seconds(kLateProbeLatency);
-  return get_latency(peers) < late_seconds &&
-         own_seconds > std::max(late_seconds, kLatencyFactor * get_latency(peers));
+bool is_late(double own_seconds, const pb::SpeedReport& peers,
+             Duration min_latency = kLateProbeLatency) {
+  return get_latency(peers) < to_seconds(kLateProbeLatency) &&
+         own_seconds > std::max(to_seconds(min_latency), kLatencyFactor * get_latency(peers));
 }
 
 bool is_late(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
@@ -199,7 +199,11 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
     return std::nullopt;
   }
   const double expected_capacity = compute_expected_capacity(peers, peak_capacity);
-  if ((kSlowDeviceFactor * own.device_capacity() < expected_capacity &&
+  // On a saturated event loop, the estimate can fall below the present throughput.
+  const double capacity = own.late_time_share() > kStarvedTimeShare
+                              ? std::max(own.device_capacity(), own.current().units())
+                              : own.device_capacity();
+  if ((kSlowDeviceFactor * capacity < expected_capacity &&
        has_slow_device_probes(own, peers)) ||
       (has_degraded_device(own, peers, peak_capacity) && is_device_bottleneck(own, peers))) {
     // A probe write takes several iterations of a saturated event loop.
@@ -253,7 +257,11 @@ std::optional<Slowness> diagnose_lateness(const pb::SpeedReport& own, const pb::
   }
   // A closed loop queues at the slowest server, however small its deficit. Late timers show that
   // the deficit is real.
-  if (is_late(delays.probe_seconds, peers) &&
+  // Reads avoid a server that is short of CPU time, so its latency can stay below
+  // `kLateProbeLatency` while every write waits for it.
+  const Duration min_latency =
+      has_late_timers(own, peers, kFrozenTimeShare) ? kMaxPauseWait : kLateProbeLatency;
+  if (is_late(delays.probe_seconds, peers, min_latency) &&
       has_work_below(has_frequent_pauses(own, peers) ? kEqualWriteFactor : 1 / kEqualWriteFactor)) {
     const std::string_view resource = name_slow_resource(own, peers, delays.network_share > 0.5);
     return Slowness{

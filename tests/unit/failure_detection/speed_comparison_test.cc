@@ -179,6 +179,28 @@ TEST_F(SpeedComparison, ALateServerWithItsPeersWorkIsSlowOnlyIfItsTimersAreLateT
   EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.2}));
 }
 
+TEST_F(SpeedComparison, AServerThatIsShortOfCpuTimeIsLateAtALowerLatency) {
+  own.set_late_time_share(0.45);
+  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.06}));
+  own.set_late_time_share(0.7);
+  EXPECT_TRUE(diagnose_lateness(own, peers, {.probe_seconds = 0.06}));
+  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.03}));
+  own.mutable_current()->set_requests(1.3 * peers.current().requests());
+  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.06}));
+}
+
+TEST_F(SpeedComparison, ASaturatedLoopsDeviceHasAtLeastTheCapacityOfItsThroughput) {
+  peers.set_late_time_share(0.9);
+  own = peers;
+  own.set_device_capacity(11'000);
+  own.set_device_seconds(0.01);
+  EXPECT_EQ(get_reason(), "its device is too slow: 11000 units/s, expected 75000");
+  set_current_rates(22'000, 4000, 2000);
+  own.set_device_capacity(11'000);
+  own.set_device_seconds(0.01);
+  EXPECT_EQ(get_reason(), "");
+}
+
 TEST_F(SpeedComparison, ACpuIsSaturatedOnlyIfALateEventLoopRunsForMostOfTheTime) {
   EXPECT_FALSE(is_cpu_saturated(own, peers, 1));
   own.set_late_time_share(0.95);

@@ -229,3 +229,9 @@ P1 to P3 held in all 18 runs.
 The slowest run with 48 servers shows the limit. Four servers lost 2.1 of their 4 cores to the hypervisor, and three of those with the slowest writes served 1,700 to 2,100 units/s, against a median of 5,000.
 The others were 41% idle. A closed loop that writes to every server fills its queue with the requests for the slowest ones: the median request took 20 ms, and the slowest 1% over 3 s.
 The slowest server had given up half of its groups by the end, but a run of 13 s is too short to show what leaves gain. A larger pool more often contains such a machine.
+
+## The sixth question
+
+[Overlapping requests now execute together](QOS-34-late-server-and-hot-blocks.md), and [hosts leave a slow coordinator](slow-coordinators.md). Both causes were inferred from the machines and fixed in the simulator.
+Were they the true ones? Only these machines have the stolen time that showed them. A quarter of the pool answers it, with 34 servers of 3,000 units/s and both builds in turn.
+If so, one run at full size shows what the main job gets.

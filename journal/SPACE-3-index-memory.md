@@ -25,3 +25,18 @@ A cgroup counts only the touched pages, and was not affected. `test_server_memor
 
 The estimate was too low for another reason. It omitted the totals of each disk in each group, which format 1 has kept since it shares the code of format 2.
 With 128,000 of those and 4.2 million extents, it was 148 MiB of a heap of about 200 MiB. It now includes them, which gives 182 MiB.
+
+## The change journal and the spare buffers
+
+In format 2, about one run of four still failed, [mostly on an overloaded machine](server-allocator-and-prefetch.md#why-allocators-fail-a-small-memory-limit). A quiet run peaked at 44 of 50 MiB, so the guess was a state that only overload causes: an absent partner.
+jemalloc's heap profile of a server that believed in that limit, beside pauses of etcd and of a partner, showed two parts that ignored it:
+
+| Part | In the profile | Its bound | Now |
+| --- | --- | --- | --- |
+| the page pool, with buffers of the capacity probe and of the index's reads | 7.6 MiB | 8 MiB | a sixteenth of the memory, if that is less |
+| the change journal | 3.2 MiB after a pause of 8 s | a million ranges, about 30 MiB | half of the index's capacity, if that is less |
+
+`--leave` stops one server before the load, so that the journals only grow. With `--idle`, it ended a server with `bad_alloc` in its one run before the change.
+After it, that variant passed twice, once measured with a heap of 25 MiB instead of 31, and the other two variants passed twice each, at a load average of about 50. The two changes were not run apart.
+That the earlier failures had an eviction is inferred: their logs were not kept. The tests are `CatchUpJournal.AMemoryLimitBoundsTheJournal` and `PagePool.ALimitBoundsItsMemory`.
+A server with over about 500 MiB is unchanged. One with less compares whole groups after a shorter absence of its partner.

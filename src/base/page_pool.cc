@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kPageBytes = 4 * kKiB;
 /// An unaligned read of a fragment also reads the rest of its first and last block.
 constexpr size_t kMaxPageCount = (kMaxFragmentBytes + 2 * kUnitBytes) / kPageBytes;
-/// Within the reserve that `MemoryLimit` leaves for buffers, also at a limit of 32 MiB.
 constexpr size_t kMaxFreeBytes = 8 * kMiB;
 /// A size that is no longer used must not keep the pool full.
 constexpr size_t kOverflowsPerTrim = 1024;
@@ -36,6 +35,7 @@ struct Pool {
 
   std::array<FreeList, 2 * kMaxPageCount> lists;
   std::atomic<size_t> free_bytes = 0;
+  std::atomic<size_t> max_free_bytes = kMaxFreeBytes;
   std::atomic<size_t> overflow_count = 0;
 };
 
@@ -57,7 +57,7 @@ void free_pages(PooledPages* pages) {
 void release_pages(BufferAllocation* allocation) {
   auto* const pages = static_cast<PooledPages*>(allocation);
   Pool& pool = get_pool();
-  if (!kIsRecycling || pool.free_bytes >= kMaxFreeBytes) {
+  if (!kIsRecycling || pool.free_bytes >= pool.max_free_bytes) {
     if (++pool.overflow_count % kOverflowsPerTrim == 0) {
       trim_page_pool();
     }
@@ -94,6 +94,10 @@ PooledPages* try_allocate_pages(size_t size, size_t alignment) {
                          static_cast<std::byte*>(data),
                          static_cast<uint32_t>(page_count),
                          is_aligned};
+}
+
+void limit_page_pool(size_t max_bytes) {
+  get_pool().max_free_bytes = std::min(kMaxFreeBytes, max_bytes);
 }
 
 void trim_page_pool() {

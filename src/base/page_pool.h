@@ -18,6 +18,9 @@ struct PooledPages : BufferAllocation {
 /// KiB, so a long-lived buffer takes no more memory than without it.
 PooledPages* try_allocate_pages(size_t size, size_t alignment);
 
+/// The pool keeps no further memory while it holds `max_bytes`, or 8 MiB if that is less.
+void limit_page_pool(size_t max_bytes);
+
 /// Frees the memory that no buffer has used since the previous call.
 void trim_page_pool();
 

@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "api/api_server.h"
+#include "base/page_pool.h"
 #include "config/certificate_authority.h"
 #include "config/failure.h"
 #include "coordinator/coordinator.h"
@@ -237,7 +238,9 @@ class NodeProcess {
           writable_bytes = allocate_device(device_bytes, needed_bytes).first;
         }
       }
-      return StoreLimits{memory.compute_available_bytes(), writable_bytes};
+      const uint64_t memory_bytes = memory.compute_available_bytes();
+      limit_page_pool(memory_bytes / 16);
+      return StoreLimits{memory_bytes, writable_bytes};
     };
     server = start_storage_server(*loop_, *network_, *storage, *metadata,
                                   {.name = self_.name,

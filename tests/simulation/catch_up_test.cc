@@ -113,8 +113,9 @@ TEST(CatchUpJournal, AnOldImageHasItsOwnCursor) {
   }
 }
 
-TEST(CatchUpJournal, AFullJournalRefusesTheCursor) {
-  SimCluster cluster({.server_count = 3, .layout = {.group_count = 1}});
+/// Expects that a returning server's cursor is refused after it has missed `range_count` changes.
+void expect_full_journal(const ServerConfig& config, uint64_t range_count) {
+  SimCluster cluster({.server_count = 3, .layout = {.group_count = 1}, .server = config});
   SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
   ASSERT_TRUE(disk.write_range({0, kMiB}));
   cluster.run_for(5s);
@@ -123,7 +124,7 @@ TEST(CatchUpJournal, AFullJournalRefusesTheCursor) {
   ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
   // Erasures of holes are the cheapest changes.
   auto& store = *const_cast<BlockStore*>(cluster.get_server(0).get_role().get_store());
-  for (uint64_t index = 0; index < ChangeJournal::kMaxGroupRangeCount; ++index) {
+  for (uint64_t index = 0; index < range_count; ++index) {
     if (index % 1024 == 0) {
       cluster.run_for(10ms);
     }
@@ -141,6 +142,18 @@ TEST(CatchUpJournal, AFullJournalRefusesTheCursor) {
   expect_intact_copies(cluster);
   EXPECT_TRUE(is_refused);
   cluster.get_server(1).frame_filter = nullptr;
+}
+
+TEST(CatchUpJournal, AFullJournalRefusesTheCursor) {
+  expect_full_journal(ClusterOptions().server, ChangeJournal::kMaxGroupRangeCount);
+}
+
+TEST(CatchUpJournal, AMemoryLimitBoundsTheJournal) {
+  constexpr uint64_t kMemoryBytes = 2 * kMiB;
+  ServerConfig config = ClusterOptions().server;
+  config.get_store_limits = [] { return StoreLimits{.memory_bytes = kMemoryBytes}; };
+  // These ranges would take a quarter of the memory.
+  expect_full_journal(config, kMemoryBytes / 4 / 32);
 }
 
 TEST(CatchUpJournal, AServerDropsTheCursorWithItsGroup) {

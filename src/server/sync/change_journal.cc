@@ -14,6 +14,8 @@ namespace {
 
 /// Before the stored cursor, for a store that loses its last commits.
 constexpr uint64_t kSpareSegmentCount = 2;
+/// A range takes about 32 bytes, and the journals half of the memory that the index may take.
+constexpr uint64_t kIndexCapacityBytesPerRange = 64;
 /// Of one segment. Each counts towards the bounds of the journals, even if it repeats another.
 constexpr size_t kMaxUnmergedRangeCount = 512;
 
@@ -139,6 +141,8 @@ bool ChangeJournal::needs_segments(GroupId group) const {
 
 void ChangeJournal::start_segments() {
   segment_timer_.start_after(kCursorInterval);
+  max_range_count_ = std::min<uint64_t>(
+      kMaxRangeCount, store_.get_space_usage().index_capacity_bytes / kIndexCapacityBytesPerRange);
   absl::flat_hash_set<GroupId> started_groups;
   for (GroupId group = 0; std::cmp_less(group, maps_.get_map().groups_size()); ++group) {
     if (!needs_segments(group)) {
@@ -198,7 +202,7 @@ void ChangeJournal::add_range(Journal& journal, DiskId disk, ByteRange layered_r
   if (segment.unmerged_ranges.size() == kMaxUnmergedRangeCount) {
     merge_ranges(journal, segment);
   }
-  if (journal.range_count > kMaxGroupRangeCount || range_count_ > kMaxRangeCount) {
+  if (journal.range_count > kMaxGroupRangeCount || range_count_ > max_range_count_) {
     const GroupId largest = std::ranges::max_element(journals_, {}, [](const auto& entry) {
                               return entry.second.range_count;
                             })->first;

@@ -86,6 +86,8 @@ class ChangeJournal {
   const MapReplica& maps_;
   absl::btree_map<GroupId, Journal> journals_;
   size_t range_count_ = 0;
+  /// Lower in a server with little memory.
+  size_t max_range_count_ = kMaxRangeCount;
   Timer segment_timer_{loop_, [this] { start_segments(); }};
 };
 

@@ -7,6 +7,7 @@ servers are started again under the same limit.
 
 --control makes the same writes within 4 MiB. ENOSPC for the writer counts as holding.
 --idle sets the limit before the first load, so that all I/O threads start under it.
+--leave stops one server as for a reboot, so that the others keep a journal of what it misses.
 """
 
 import re
@@ -53,8 +54,10 @@ def get_data_bytes(process_id):
 def main(is_control):
     with LocalPool(server_size="4G", server_iops=0) as pool:
 
+        absent_servers = {pool.servers[-1]} if "--leave" in sys.argv else set()
+
         def list_stopped_servers():
-            return sorted(set(pool.servers) - set(pool.get_process_ids()))
+            return sorted(set(pool.servers) - absent_servers - set(pool.get_process_ids()))
 
         handle = connect_nbd(pool.create_attached_disk("payments", "4M"))
         handle.pwrite(create_block("data"), 0)
@@ -67,6 +70,8 @@ def main(is_control):
             resource.prlimit(process_id, resource.RLIMIT_CORE, (0, 0))
             resource.prlimit(process_id, resource.RLIMIT_DATA, (limit, limit))
 
+        for server in absent_servers:
+            pool.control("stop", server, "--planned")
         writer = start_writer(pool, uri, "4M" if is_control else "64G", WRITE_COUNT)
         while writer.poll() is None:
             status = pool.get_status()
@@ -95,7 +100,7 @@ def main(is_control):
         return (
             bool(crashed_servers),
             (
-                f"expected 3 running servers, got {len(crashed_servers)} crashed,"
+                f"expected no crash, got {len(crashed_servers)} crashed servers,"
                 f" {len(list_stopped_servers())} crashed again after a start, and"
                 f" '{read_label(handle, timeout=12)}' from another disk"
             ),

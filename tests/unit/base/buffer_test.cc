@@ -89,6 +89,17 @@ TEST(PagePool, IsBoundedAndReleasesUnusedMemory) {
   EXPECT_EQ(get_page_pool_bytes(), 0);
 }
 
+TEST(PagePool, ALimitBoundsItsMemory) {
+  trim_page_pool();
+  trim_page_pool();
+  limit_page_pool(kMiB);
+  std::vector<Buffer> buffers;
+  std::generate_n(std::back_inserter(buffers), 256, [] { return Buffer::allocate(64 * kKiB); });
+  buffers.clear();
+  EXPECT_LE(get_page_pool_bytes(), kMiB);
+  limit_page_pool(SIZE_MAX);
+}
+
 TEST(PagePool, AnUnusedSizeYieldsItsRoom) {
   std::vector<Buffer> buffers;
   std::generate_n(std::back_inserter(buffers), 256, [] { return Buffer::allocate(64 * kKiB); });

@@ -28,3 +28,19 @@ has the second entry, and one with a newer store does not. Each such revocation 
 | `--profile restore --seed 3 --actions migrate,recreate,force` | 17 | 7 | 0 | 18 | 1 | exact on 4 |
 
 No run had an orphan, so that range rests on reading `CatalogChange::delete_orphan`. `verify_checker.py` has ten cases for the check instead of two.
+
+## Upgraded pools (c6bdc1a5)
+
+A second model-labelled review, again by a model that did not write the change. **Verdict: as strict, apart from one allowance that 0.2.1 makes necessary.**
+
+| Bound on a server's second entries | Before | After |
+| --- | --- | --- |
+| new pool, or a store wiped after the finalization | exactly 0 | the same |
+| lowest | the migrated disks in etcd before the finalization, or at the end without one | the same |
+| highest | those in etcd when the last store had format 2 | those in any sample until then, which includes that one |
+
+The highest grows only by a disk whose epoch has left etcd. `disk recover` of 0.2.1 does that: it builds a new record without `migration_epoch`, which commit ef160f6e added.
+The servers rightly keep the entry, so the old bound was wrong. A disk that never migrated still allows nothing, so a leaked fence fails as before.
+A sample that fails during an outage of etcd only postpones the last one, and a missed epoch makes the check fail, not pass.
+
+The choice of the two bounds moved into `space_measurement.py`, which `verify_checker.py` does not run. Its 15 cases still have both sides of each bound, and all of its 79 pass.

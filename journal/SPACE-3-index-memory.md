@@ -37,6 +37,7 @@ jemalloc's heap profile of a server that believed in that limit, beside pauses o
 | the change journal | 3.2 MiB after a pause of 8 s | a million ranges, about 30 MiB | half of the index's capacity, if that is less |
 
 `--leave` stops one server before the load, so that the journals only grow. With `--idle`, it ended a server with `bad_alloc` in its one run before the change.
-After it, that variant passed twice, once measured with a heap of 25 MiB instead of 31, and the other two variants passed twice each, at a load average of about 50. The two changes were not run apart.
+After it, that variant passed twice, once measured with a heap of 25 MiB instead of 31, and the other two variants passed twice each, at a load average of about 50.
+One run of each of those had mapped 30 MiB more before its limit was set, and proves little. The two changes were not run apart.
 That the earlier failures had an eviction is inferred: their logs were not kept. The tests are `CatchUpJournal.AMemoryLimitBoundsTheJournal` and `PagePool.ALimitBoundsItsMemory`.
 A server with over about 500 MiB is unchanged. One with less compares whole groups after a shorter absence of its partner.

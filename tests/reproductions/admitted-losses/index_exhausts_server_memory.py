@@ -53,7 +53,6 @@ def get_data_bytes(process_id):
 
 def main(is_control):
     with LocalPool(server_size="4G", server_iops=0) as pool:
-
         absent_servers = {pool.servers[-1]} if "--leave" in sys.argv else set()
 
         def list_stopped_servers():

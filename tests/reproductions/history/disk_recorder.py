@@ -41,6 +41,15 @@ STYLES = {
         repeat_share=0.8,
         weights=[15, 80, 1, 1, 1, 1, 0, 0],
     ),
+    # Reads and partial overlaps execute together with the earlier writes.
+    "pipelined": dict(
+        span=96,
+        sizes=[2, 8, 24],
+        depth=32,
+        rate=1000,
+        burst_seconds=0.2,
+        weights=[44, 52, 1.5, 1, 1, 0.5, 0, 0],
+    ),
     "mixed": dict(
         span=12 * MIB,
         sizes=[2, 16, 16, 128, 600],

@@ -67,6 +67,13 @@ PROFILES = {
         pause=2,
         long_share=0,
     ),
+    "pipelines": dict(
+        faults="host_kill,host_kill,host_stop,host_doubt,host_holder,host_pause,kill,pause",
+        actions="backup,backup,reconnect,migrate,migrate,force",
+        disks="pipelined,pipelined,pipelined,pipelined",
+        pause=2,
+        long_share=0,
+    ),
     "membership": dict(faults="replace,drain,wipe,rollback,kill,host_doubt,manager", pause=3),
     "restore": dict(
         faults="restore,restore,restore,kill,pause,chain,crash,drain,host_doubt,host_kill",
@@ -130,7 +137,7 @@ PROFILES = {
         "host_kill,host_stop,host_holder,host_pause,host_doubt,host_cut,manager,coordinator,etcd",
         actions="snapshot,snapshot,snapshot,clone,export,rollback,backup,policy,"
         "reconnect,force,migrate,reattach,recreate,recover",
-        disks="hot,mixed,tiny,sparse,trimmer,repeated,limited",
+        disks="hot,mixed,tiny,sparse,trimmer,repeated,pipelined,limited",
         server_size="512M",
         pause=4,
         long_share=0.03,

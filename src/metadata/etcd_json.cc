@@ -38,6 +38,7 @@ std::string encode_range_request(const MetadataRange& range, int64_t revision) {
   return json{{"key", absl::Base64Escape(range.start_key)},
               {"range_end", absl::Base64Escape(range.end_key)},
               {"limit", std::to_string(range.limit)},
+              {"keys_only", range.omits_values},
               {"revision", std::to_string(revision)}}
       .dump();
 }

@@ -244,8 +244,12 @@ void ReplicatedSession::open_groups() {
   deferred_repair_.emplace(pool_.loop, *replicator_);
   repair_.emplace(pool_, *replicator_, *deferred_repair_,
                   [this](GroupId group) { handle_group_repaired(group); });
+  pb::OpenRequest request = create_open_request();
+  if (is_upgrade_finalized(*pool_.map) && !options_.view.is_read_only()) {
+    request.mutable_stored_log();
+  }
   opener_.emplace(
-      pool_, create_open_request(),
+      pool_, std::move(request),
       SessionOpener::Callbacks{
           .on_group_fenced = std::bind_front(&ReplicatedSession::handle_group_fenced, this),
           .on_refused = [this](Session fence) { handle_refusal(fence); },

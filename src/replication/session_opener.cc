@@ -187,11 +187,27 @@ void SessionOpener::send_open(ServerId server) {
       request_, std::bind_front(&SessionOpener::handle_reply, this, server, entry.incarnation()));
 }
 
+void SessionOpener::import_stored_batches(const pb::OpenReply& reply) {
+  for (const pb::StoredBatch& batch : reply.stored_batches()) {
+    auto& known_ids = *request_.mutable_stored_log()->mutable_known_batch_ids();
+    if (std::ranges::count(known_ids, batch.batch_id()) == 0) {
+      known_ids.Add(batch.batch_id());
+      pool_.replay_log.import_writes(request_.disk(), request_.session().attach_epoch(),
+                                     batch.records(), batch.is_from_this_host());
+    }
+  }
+}
+
 void SessionOpener::handle_reply(ServerId server, uint64_t incarnation,
                                  const pb::OpenReply& reply) {
   ServerProgress& progress = servers_[server];
   progress.call = 0;
   review_timer_.start_soon();
+  import_stored_batches(reply);
+  if (reply.has_more_batches()) {
+    progress.must_send = true;
+    return callbacks_.on_opened(server, reply);
+  }
   progress.has_new_reply = reply.status() == pb::OpenReply::OK;
   progress.must_send = !progress.has_new_reply;
   progress.refusal_count = progress.has_new_reply ? 0 : progress.refusal_count + 1;

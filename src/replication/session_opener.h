@@ -18,6 +18,7 @@ class SessionOpener {
     Callback<void(ServerId, const pb::OpenReply&)> on_opened;
   };
 
+  /// If `request` has a `stored_log`, the replies' batches enter the replay log before `on_opened`.
   SessionOpener(PoolView& pool, pb::OpenRequest request, Callbacks callbacks);
   ~SessionOpener();
 
@@ -82,6 +83,7 @@ class SessionOpener {
   Time compute_cutoff_time(GroupId index) const;
   void send_open(ServerId server);
   void handle_reply(ServerId server, uint64_t incarnation, const pb::OpenReply& reply);
+  void import_stored_batches(const pb::OpenReply& reply);
 
   PoolView& pool_;
   pb::OpenRequest request_;

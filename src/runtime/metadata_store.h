@@ -28,6 +28,8 @@ struct MetadataRange {
   std::string end_key;
   /// The maximum entry count; 0 means none.
   size_t limit = 0;
+  /// The entries then have empty values.
+  bool omits_values = false;
 };
 
 struct MetadataTransaction {

@@ -14,6 +14,7 @@
 namespace flowdisk {
 
 class ChangeJournal;
+class StoredLogCache;
 struct ServerConfig;
 
 /// What every service of a server uses. It exists once the store is open and the map is known.
@@ -30,6 +31,7 @@ struct ServerContext {
   const ServerConfig& config;
   RollbackState& rollbacks;
   ChangeJournal& journal;
+  StoredLogCache& stored_logs;
 };
 
 }  // namespace flowdisk

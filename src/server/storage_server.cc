@@ -2,6 +2,7 @@
 
 #include "placement/pool_version.h"
 #include "server/membership/store_opener.h"
+#include "server/repair/stored_log_cache.h"
 #include "server/server_services.h"
 
 namespace flowdisk {
@@ -83,6 +84,7 @@ class StagedStorageServer final : public StorageServer {
                                   [this] {
                                     access_->start(maps_->get_map().restore_epoch());
                                     positions_->start();
+                                    stored_logs_.start();
                                   },
                               .on_fatal_error = [this](const Error& error) { fail(error); }});
     positions_.emplace(loop_, metadata_, *store_, *maps_);
@@ -126,7 +128,7 @@ class StagedStorageServer final : public StorageServer {
     journal_.emplace(loop_, *store_, *maps_);
     services_.emplace(
         ServerContext{loop_, *store_, *device_, *maps_, *access_, *data_limit_, queue_delay_, load_,
-                      *positions_, config_, rollbacks_, *journal_},
+                      *positions_, config_, rollbacks_, *journal_, stored_logs_},
         network_, metadata_, config_);
     if (const Result<> listening = services_->listen(config_.listen_addresses); !listening) {
       fail(listening.error());
@@ -159,6 +161,7 @@ class StagedStorageServer final : public StorageServer {
   std::optional<DataLimit> data_limit_;
   QueueDelayMeter queue_delay_;
   RollbackState rollbacks_;
+  StoredLogCache stored_logs_{loop_, metadata_};
   LoadMeter load_{config_.get_busy_time};
   /// Until there is a map. A manager creates a pool only for servers that report a blank store.
   std::unique_ptr<ManagerLink> blank_store_link_;

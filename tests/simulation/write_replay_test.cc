@@ -178,6 +178,15 @@ class ReplayTransfer : public WriteReplay {
     }
   }
 
+  void isolate_host_from_servers() {
+    for (const ServerNode* node : cluster.get_servers()) {
+      cluster.get_network().block_both_ways({"host-0", node->get_name()});
+    }
+    for (const CoordinatorNode* node : cluster.get_coordinators()) {
+      cluster.get_network().block_both_ways({"host-0", node->get_name()});
+    }
+  }
+
   size_t count_stored_batches() {
     const std::string prefix(kReleasedWritePrefix);
     return cluster.get_metadata().read_now({prefix, prefix + '~'}).size();
@@ -198,6 +207,17 @@ class ReplayTransfer : public WriteReplay {
     cluster.run_for(1s);
     ASSERT_EQ(cluster.call_api("POST", "/v1/disks/disk-0/detach").status, 200);
     cluster.run_for(1s);
+  }
+
+  /// Leaves the writes at risk only in etcd. Requires that host 0 cannot save its state file.
+  void crash_host_and_managers() {
+    cluster.run_for(1s);
+    ASSERT_GT(count_stored_batches(), 0);
+    host.crash(CrashKind::kPowerLoss);
+    host.state_file.is_unwritable = false;
+    for (ManagerNode* manager : cluster.get_managers()) {
+      manager->crash();
+    }
   }
 
   void expect_replay_by_next_owner() {
@@ -350,25 +370,21 @@ class StoredLogReplay : public ReplayTransfer {
     ReplayTransfer::SetUp();
     host.state_file.is_unwritable = true;
     write_and_crash_servers();
-    cluster.run_for(1s);
+    crash_host_and_managers();
     ASSERT_EQ(count_stored_batches(), 1);
-    host.crash(CrashKind::kPowerLoss);
-    host.state_file.is_unwritable = false;
-    for (ManagerNode* manager : cluster.get_managers()) {
-      manager->crash();
-    }
   }
 
-  /// Adds a batch of `source_host` with the stored write, as changed by `change_record`. Its key
-  /// precedes that of the stored batch.
-  void add_batch(const std::string& source_host, Callback<void(ReplayRecord&)> change_record) {
+  /// Adds a batch of `source_host` with `record_count` copies of the stored write, as changed by
+  /// `change_record`. Its key precedes that of the stored batch.
+  void add_batch(const std::string& source_host, Callback<void(ReplayRecord&)> change_record,
+                 size_t record_count = 1) {
     const std::string prefix(kReleasedWritePrefix);
     const MetadataEntry entry = cluster.get_metadata().read_now({prefix, prefix + '~'}).back();
     pb::ReleasedWrites batch;
     ASSERT_TRUE(batch.ParseFromString(entry.value));
     ReplayRecord record = decode_records(batch.records()).back();
     change_record(record);
-    batch.set_records(std::string(encode_records({&record, 1})));
+    batch.set_records(std::string(encode_records(std::vector(record_count, record))));
     batch.set_source_host(source_host);
     const std::string key =
         fmt::format("{}{}/{:08x}", prefix, format_disk_id(batch.disk()), count_stored_batches());
@@ -408,7 +424,93 @@ TEST_F(StoredLogReplay, HostStartsDuringAnOutageOfEtcd) {
   host.start();
   ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
   cluster.disk.read_range(kBlock, 5s);
-  expect_unless_open_bug("STALE-27", cluster.list_safety_violations(), IsEmpty());
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+  expect_wait_for_partner();
+}
+
+TEST_F(StoredLogReplay, TakesSeveralOpenReplies) {
+  for (int index = 0; index < 8; ++index) {
+    add_batch(
+        fmt::format("other-host-{}", index),
+        [](ReplayRecord& record) { record.range = kOtherBlock; },
+        kMaxReleasedBatchBytes / sizeof(ReplayRecord));
+  }
+  host.start();
+  expect_replay_by_next_owner();
+}
+
+TEST_F(StoredLogReplay, HostStartsAfterThePartnerHasReturnedWithTheWriteInDoubt) {
+  roll_back_without_partner();
+  cluster.get_server(0).start();
+  cluster.run_for(20s);
+  ASSERT_FALSE(cluster.get_map().groups(0).needs_tombstones());
+  record_replayed_writes();
+  host.start();
+  EXPECT_TRUE(cluster.disk.read_range(kBlock, 10s));
+  EXPECT_THAT(replayed_sequences, testing::Not(IsEmpty()));
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+/// The servers join while the manager has not stored the batch yet.
+class LateStoredLog : public ReplayTransfer {
+ protected:
+  void SetUp() override {
+    ReplayTransfer::SetUp();
+    host.state_file.is_unwritable = true;
+    write_and_crash_servers();
+    host.set_paused(true);
+    roll_back_without_partner();
+    isolate_host_from_servers();
+    host.set_paused(false);
+    ASSERT_TRUE(cluster.wait_until([this] { return count_stored_batches() == 1; }));
+  }
+};
+
+TEST_F(LateStoredLog, ReachesAHostThatRestartsAtOnce) {
+  for (ManagerNode* manager : cluster.get_managers()) {
+    manager->crash();
+  }
+  cluster.get_network().heal_all();
+  host.restart(CrashKind::kPowerLoss);
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
+  expect_wait_for_partner();
+}
+
+TEST_F(LateStoredLog, ReachesAHostThatRestartsDuringALaterOutageOfEtcd) {
+  cluster.run_for(100ms);
+  ASSERT_NO_FATAL_FAILURE(crash_host_and_managers());
+  cluster.get_network().heal_all();
+  isolate_servers_from_etcd();
+  host.start();
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
+  expect_wait_for_partner();
+}
+
+TEST_F(ReplayTransfer, StoredLogOutlastsAPartnerThatFailsAfterTheOpen) {
+  host.state_file.is_unwritable = true;
+  ASSERT_TRUE(cluster.write_block());
+  // Its watermark confirms `kBlock`, so the next session does not repair that.
+  ASSERT_TRUE(cluster.disk.write_range(kHole));
+  isolate_host_from_servers();
+  server.crash(CrashKind::kPowerLoss);
+  server.device.restore_image(image);
+  cluster.block_backfill(1);
+  server.start();
+  // The other servers would evict it before it listens.
+  for (const bool is_paused : {true, false}) {
+    for (const ServerId index : {0, 2, 3}) {
+      cluster.get_server(index).set_paused(is_paused);
+    }
+    cluster.run_for(500ms);
+  }
+  ASSERT_NO_FATAL_FAILURE(crash_host_and_managers());
+  cluster.get_network().heal_all();
+  host.start();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
+  ASSERT_EQ(cluster.get_map().groups(0).members(1).state(), pb::Member::UNVERIFIED);
+  cluster.crash_and_evict(0);
+  cluster.disk.read_range(kBlock, 5s);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
 class FullReplayLog : public ReplayTransfer {
@@ -491,6 +593,13 @@ TEST_F(DroppedWrite, SurvivesALaterPowerLossOfTheHost) {
   expect_wait_after_rollback();
 }
 
+TEST_F(DroppedWrite, SurvivesInTheStoredLogWithoutAManager) {
+  host.state_file.is_unwritable = true;
+  ASSERT_NO_FATAL_FAILURE(crash_host_and_managers());
+  host.start();
+  expect_wait_after_rollback();
+}
+
 TEST_F(DroppedWrite, FollowsADetachment) {
   ASSERT_NO_FATAL_FAILURE(detach_disk());
   host.crash(CrashKind::kPowerLoss);
@@ -558,12 +667,7 @@ TEST_F(ReplayTransfer, SlowHandoverOfALogAboveTheLimitsOfTheSendQueues) {
 }
 
 TEST_F(ReplayHandover, FollowsAMigrationWhoseSourceNeverLearnsOfItsFence) {
-  for (const ServerNode* node : cluster.get_servers()) {
-    cluster.get_network().block_both_ways({"host-0", node->get_name()});
-  }
-  for (const CoordinatorNode* node : cluster.get_coordinators()) {
-    cluster.get_network().block_both_ways({"host-0", node->get_name()});
-  }
+  isolate_host_from_servers();
   cluster.disk.get_client().submit_request(kRead, kHole);
   cluster.run_for(100ms);
   migrate_disk();

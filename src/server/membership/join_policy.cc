@@ -8,6 +8,7 @@
 #include "placement/merge.h"
 #include "placement/voluntary_eviction.h"
 #include "server/membership/admission.h"
+#include "server/repair/stored_log_cache.h"
 #include "server/storage_server.h"
 
 namespace flowdisk {
@@ -172,7 +173,7 @@ std::optional<pb::JoinOffer::Readiness> JoinPolicy::choose_readiness(
   const Time now = context_.loop.now();
   const pb::ServerEntry& entry = context_.maps.get_own_entry();
   if (context_.maps.is_up() || !context_.access.is_loaded() || !context_.positions.is_loaded() ||
-      is_duplicate()) {
+      !context_.stored_logs.is_loaded() || is_duplicate()) {
     return std::nullopt;
   }
   const std::vector<ServerId> neighbors = monitor_.list_up_neighbors();

@@ -73,8 +73,7 @@ void send_replay_reply(const ServerContext& context, RequestPermit permit,
   });
 }
 
-}  // namespace
-
+/// Pinned in all layers. Requires a member of `group`. Returns false if the store has no room.
 bool apply_replayed_write(const ServerContext& context, GroupId group, const Extent& write) {
   const pb::Member& member = *context.maps.find_own_member(group);
   // As for the original request, only such a member may omit a tombstone over zeros.
@@ -95,6 +94,8 @@ bool apply_replayed_write(const ServerContext& context, GroupId group, const Ext
         return merge_extent(context.store, group, part, {}, is_older);
       });
 }
+
+}  // namespace
 
 Result<> answer_replay(const ServerContext& context,
                        const std::shared_ptr<InboundConnection>& connection,

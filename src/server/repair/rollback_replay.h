@@ -10,9 +10,6 @@
 
 namespace flowdisk {
 
-/// Pinned in all layers. Requires a member of `group`. Returns false if the store has no room.
-bool apply_replayed_write(const ServerContext& context, GroupId group, const Extent& write);
-
 /// Answers an open request that has a `replay`. Fails if it is malformed.
 Result<> answer_replay(const ServerContext& context,
                        const std::shared_ptr<InboundConnection>& connection,

@@ -21,15 +21,13 @@ pb::ClientMessage create_unsolicited_notice(const ServerContext& context) {
 
 }  // namespace
 
-ConnectionTable::ConnectionTable(const ServerContext& context, Network& network,
-                                 MetadataStore& metadata, IoService& io, PeerMonitor& monitor,
-                                 SpeedMonitor& speed, Membership& membership)
+ConnectionTable::ConnectionTable(const ServerContext& context, Network& network, IoService& io,
+                                 PeerMonitor& monitor, SpeedMonitor& speed, Membership& membership)
     : context_(context),
       io_(io),
       monitor_(monitor),
       speed_(speed),
       membership_(membership),
-      stored_replay_(context, metadata),
       forwarder_(context.loop, network) {
   sweep_timer_.start_after(kDataLinkSilenceTimeout);
 }
@@ -238,8 +236,7 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
     return {};
   }
   apply_connection_class(*connection->channel, message.ping().connection_class());
-  return answer_client_message(context_, monitor_, io_.get_activator(), stored_replay_, connection,
-                               message);
+  return answer_client_message(context_, monitor_, io_.get_activator(), connection, message);
 }
 
 void ConnectionTable::answer_audit(InboundConnection& connection, pb::ClientMessage message) {

@@ -8,15 +8,14 @@
 #include "server/device/policy_demand_table.h"
 #include "server/limits/ledger_service.h"
 #include "server/membership/membership.h"
-#include "server/repair/stored_replay.h"
 #include "server/requests/io_service.h"
 
 namespace flowdisk {
 
 class ConnectionTable {
  public:
-  ConnectionTable(const ServerContext& context, Network& network, MetadataStore& metadata,
-                  IoService& io, PeerMonitor& monitor, SpeedMonitor& speed, Membership& membership);
+  ConnectionTable(const ServerContext& context, Network& network, IoService& io,
+                  PeerMonitor& monitor, SpeedMonitor& speed, Membership& membership);
   ~ConnectionTable();
 
   void add_connection(std::unique_ptr<Connection> accepted);
@@ -59,7 +58,6 @@ class ConnectionTable {
   PeerMonitor& monitor_;
   SpeedMonitor& speed_;
   Membership& membership_;
-  StoredReplay stored_replay_;
   Forwarder forwarder_;
   PolicyDemandTable policy_demands_{context_.loop};
   LedgerService ledgers_{context_.loop, context_.maps};

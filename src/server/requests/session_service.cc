@@ -8,7 +8,9 @@
 #include "placement/unused_epoch.h"
 #include "protocol/pool_id.h"
 #include "protocol/session_codec.h"
+#include "replication/dropped_writes.h"
 #include "server/repair/rollback_replay.h"
+#include "server/repair/stored_log_cache.h"
 #include "server/requests/io_service.h"
 
 namespace flowdisk {
@@ -50,9 +52,18 @@ void answer_seal(PositionRecorder& positions, const std::weak_ptr<InboundConnect
   }
 }
 
+/// Returns true for a session's first open while a group of this server may serve from a store that
+/// was rolled back. The manager may have stored a batch since the last poll.
+bool needs_latest_stored_log(const ServerContext& context, const pb::OpenRequest& request) {
+  return request.has_stored_log() && request.stored_log().known_batch_ids().empty() &&
+         std::ranges::any_of(context.maps.get_map().groups(), [&](const pb::Group& group) {
+           return may_read_unverified_store(group) &&
+                  find_member(group, context.maps.get_own_id()) != nullptr;
+         });
+}
+
 void answer_open(const ServerContext& context, const PeerMonitor& monitor,
-                 EpochActivator& activator, StoredReplay& stored_replay,
-                 const std::shared_ptr<InboundConnection>& connection,
+                 EpochActivator& activator, const std::shared_ptr<InboundConnection>& connection,
                  const pb::OpenRequest& request) {
   pb::ClientMessage message;
   pb::OpenReply& reply = *message.mutable_open_reply();
@@ -106,33 +117,29 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
   if (previous_fence != Session{} && context.access.get_first_session(request.disk()) == session) {
     reply.set_first_open_incarnation(context.maps.get_incarnation());
   }
-  pb::ClientMessage refusal;
-  refusal.mutable_open_reply()->set_request_id(request.request_id());
-  refusal.mutable_open_reply()->set_map_epoch(context.maps.get_map().epoch());
-  refusal.mutable_open_reply()->set_status(pb::OpenReply::RETRY_LATER);
-  Task send = [&positions = context.positions, permit = RequestPermit(connection, 0),
-               weak_connection = std::weak_ptr(connection), is_seal = request.sealed_layer() > 0,
-               message = std::move(message),
-               ranges =
-                   context.store.list_in_doubt(request.disk(), decode_session(request.session()))] {
-    positions.record_durable_write();
-    if (is_seal) {
-      answer_seal(positions, weak_connection, message);
+  auto finish = [context, permit = RequestPermit(connection, 0), request,
+                 weak_connection = std::weak_ptr(connection), message = std::move(message),
+                 ranges = context.store.list_in_doubt(request.disk(), session)] mutable {
+    if (request.has_stored_log()) {
+      context.stored_logs.add_batches(request, permit.get_connection().host_name,
+                                      context.maps.get_own_id(), *message.mutable_open_reply());
+    }
+    context.positions.record_durable_write();
+    if (request.sealed_layer() > 0) {
+      answer_seal(context.positions, weak_connection, message);
     } else {
       send_open_replies(permit.get_connection(), message, ranges);
     }
   };
-  stored_replay.apply_writes(connection, request,
-                             [&store = context.store, connection, refusal = std::move(refusal),
-                              send = std::move(send)](bool is_applied) mutable {
-                               if (!is_applied) {
-                                 connection->send(MessageType::kClient, refusal);
-                               } else if (is_enforced(SafetyRule::kOpenAfterDurable)) {
-                                 store.wait_until_durable(std::move(send));
-                               } else {
-                                 send();
-                               }
-                             });
+  Task send = [&store = context.store, finish = std::move(finish)] mutable {
+    is_enforced(SafetyRule::kOpenAfterDurable) ? store.wait_until_durable(std::move(finish))
+                                               : finish();
+  };
+  if (needs_latest_stored_log(context, request)) {
+    context.stored_logs.wait_for_poll(std::move(send));
+  } else {
+    send();
+  }
 }
 
 void answer_ping(const ServerContext& context, InboundConnection& connection,
@@ -171,7 +178,7 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
 }  // namespace
 
 Result<> answer_client_message(const ServerContext& context, const PeerMonitor& monitor,
-                               EpochActivator& activator, StoredReplay& stored_replay,
+                               EpochActivator& activator,
                                const std::shared_ptr<InboundConnection>& connection,
                                const pb::ClientMessage& message) {
   const Role role = connection->channel->get_peer().role;
@@ -187,7 +194,7 @@ Result<> answer_client_message(const ServerContext& context, const PeerMonitor& 
   } else if (is_host && message.open_request().has_replay()) {
     return answer_replay(context, connection, message.open_request());
   } else if (is_host && message.has_open_request()) {
-    answer_open(context, monitor, activator, stored_replay, connection, message.open_request());
+    answer_open(context, monitor, activator, connection, message.open_request());
   } else if (is_host && message.has_ping()) {
     answer_ping(context, *connection, message.ping());
   } else {

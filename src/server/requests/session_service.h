@@ -6,7 +6,6 @@
 #include "protocol/client.pb.h"
 #include "server/health/peer_monitor.h"
 #include "server/membership/epoch_activator.h"
-#include "server/repair/stored_replay.h"
 #include "server/requests/inbound_connection.h"
 #include "server/server_context.h"
 
@@ -14,7 +13,7 @@ namespace flowdisk {
 
 /// Fails if the peer may not send `message`.
 Result<> answer_client_message(const ServerContext& context, const PeerMonitor& monitor,
-                               EpochActivator& activator, StoredReplay& stored_replay,
+                               EpochActivator& activator,
                                const std::shared_ptr<InboundConnection>& connection,
                                const pb::ClientMessage& message);
 

@@ -105,7 +105,8 @@ std::vector<MetadataEntry> SimMetadata::read_now(const MetadataRange& range) con
        entry != entries_.end() && entry->first < end_key &&
        (range.limit == 0 || result.size() < range.limit);
        ++entry) {
-    result.push_back(entry->second);
+    const auto& [key, value, revision] = entry->second;
+    result.push_back({key, range.omits_values ? "" : value, revision});
   }
   return result;
 }

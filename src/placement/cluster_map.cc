@@ -54,6 +54,7 @@ bool is_valid_group(const pb::Group& group, uint32_t server_count) {
          std::ranges::all_of(group.home_servers(), is_valid_server) &&
          is_valid_server(group.former_member().server()) &&
          is_valid_server(group.absent_server()) &&
+         std::ranges::all_of(group.uncompared_servers(), is_valid_server) &&
          std::ranges::all_of(group.holdings(), is_valid_server, &pb::Holding::server) &&
          (!group.has_merge() || is_valid_merge(group.merge(), server_count));
 }

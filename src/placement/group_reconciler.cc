@@ -1,6 +1,7 @@
 #include "placement/group_reconciler.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/safety_rule.h"
 #include "placement/home_assignment.h"
@@ -8,6 +9,7 @@
 #include "placement/machines.h"
 #include "placement/merge.h"
 #include "placement/partition.h"
+#include "placement/unchecked_store.h"
 #include "placement/unused_epoch.h"
 #include "placement/voluntary_eviction.h"
 
@@ -162,7 +164,7 @@ void update_members(const pb::ClusterMap& map, GroupId index, pb::Group& group) 
     pb::Member& member = *std::ranges::find_if(*group.mutable_members(), is_full_copy);
     if (member.state() == pb::Member::UNVERIFIED) {
       member.set_state(pb::Member::COMPLETE);
-      group.set_needs_tombstones(true);
+      mark_unchecked_stores(map, group, std::array{member.server()});
     }
   }
   remove_surplus_members(map, index, group);
@@ -199,7 +201,7 @@ void add_replacement(const pb::ClusterMap& map, GroupId index, pb::Group& group,
 /// A copy from before an accepted loss offers nothing, but may join a merge at any later time.
 bool may_restore_writes(const pb::ClusterMap& map, const pb::Group& group) {
   return group.has_accepted_loss() || count_live_copies(map, group) < group.members_size() ||
-         has_down_server(map);
+         has_down_server(map) || !group.uncompared_servers().empty();
 }
 
 void add_substitutes(pb::ClusterMap& map) {
@@ -237,6 +239,8 @@ void add_substitutes(pb::ClusterMap& map) {
 
 void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
   for (int index = 0; index < next.groups_size(); ++index) {
+    // A promoted member may leave the group in the same map.
+    update_uncompared_servers(next, *next.mutable_groups(index));
     update_members(next, index, *next.mutable_groups(index));
   }
   add_substitutes(next);
@@ -256,6 +260,7 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
     if (group.has_absent_server() && !can_continue_leave(next, group)) {
       group.clear_absent_server();
     }
+    update_uncompared_servers(next, group);
     group.set_needs_tombstones(group.needs_tombstones() && may_restore_writes(next, group));
     if (group.SerializeAsString() != previous_group.SerializeAsString()) {
       group.set_revision(next.epoch());

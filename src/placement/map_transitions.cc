@@ -5,6 +5,7 @@
 #include "placement/group_reconciler.h"
 #include "placement/home_assignment.h"
 #include "placement/merge.h"
+#include "placement/unchecked_store.h"
 
 namespace flowdisk {
 namespace {
@@ -57,6 +58,7 @@ Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::str
     group.mutable_members(0)->set_state(pb::Member::COMPLETE);
   }
   if (!cover) {
+    group.clear_uncompared_servers();
     group.set_has_accepted_loss(true);
     group.set_accepted_loss_epoch(map.epoch());
   }
@@ -208,6 +210,16 @@ pb::ClusterMap start_merges(const pb::ClusterMap& map, std::span<const MergeStar
       start_merge(next, group, start.servers,
                   start.has_disputes ? list_merged_servers(group) : std::vector<ServerId>{});
     }
+  }
+  reconcile_groups(map, next);
+  return next;
+}
+
+pb::ClusterMap record_offers(const pb::ClusterMap& map, ServerId server,
+                             std::span<const GroupId> groups) {
+  pb::ClusterMap next = advance_epoch(map);
+  for (const GroupId group : groups) {
+    drop_uncompared_server(*next.mutable_groups(static_cast<int>(group)), server);
   }
   reconcile_groups(map, next);
   return next;

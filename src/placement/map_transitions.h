@@ -40,6 +40,9 @@ struct MergeStart {
 pb::ClusterMap start_merges(const pb::ClusterMap& map, std::span<const MergeStart> starts);
 /// Records that the merges of `groups` have no disputed sector, and so need no arbiter.
 pb::ClusterMap settle_merges(const pb::ClusterMap& map, std::span<const GroupId> groups);
+/// Records that the members of `groups` lack no confirmed write of the uncompared `server`.
+pb::ClusterMap record_offers(const pb::ClusterMap& map, ServerId server,
+                             std::span<const GroupId> groups);
 
 /// Changes no group. The caller edits the result.
 pb::ClusterMap advance_epoch(const pb::ClusterMap& map);

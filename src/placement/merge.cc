@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "placement/unchecked_store.h"
+
 namespace flowdisk {
 namespace {
 
@@ -133,7 +135,7 @@ void start_merge(const pb::ClusterMap& map, pb::Group& group, const std::vector<
   }
   group.mutable_merge()->mutable_servers()->Assign(servers.begin(), servers.end());
   group.mutable_merge()->mutable_arbiters()->Assign(arbiters.begin(), arbiters.end());
-  group.set_needs_tombstones(true);
+  mark_unchecked_stores(map, group, servers);
   group.set_epoch(map.epoch());
 }
 

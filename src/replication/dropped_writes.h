@@ -1,6 +1,6 @@
 // What a full replay log keeps of the writes that it drops: for each disk and server process, the
 // commit that covers them. That cannot be replayed, but the map shows whether a rollback has
-// removed it. See journal/STALE-23-replay-log-losses.md.
+// removed it. The servers then restore the writes (placement/unchecked_store.h). See journal/STALE-23-replay-log-losses.md.
 #pragma once
 
 #include <bit>
@@ -42,9 +42,5 @@ enum class RollbackVerdict : uint8_t {
 };
 
 RollbackVerdict check_rollback(const pb::ClusterMap& map, const DroppedWrites& writes);
-/// Returns true if `group` may serve reads from a restarted store that no partner has checked.
-bool may_read_unverified_store(const pb::Group& group);
-/// Returns true if no server is left that could still restore a write to a rolled-back store.
-bool are_all_copies_compared(const pb::ClusterMap& map);
 
 }  // namespace flowdisk

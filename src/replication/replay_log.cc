@@ -8,6 +8,7 @@
 
 #include "placement/cluster_map.h"
 #include "placement/holdings.h"
+#include "placement/unchecked_store.h"
 
 namespace flowdisk {
 namespace {
@@ -187,24 +188,38 @@ void ReplayLog::erase_overwritten_writes() {
 
 // An inherited write has no positions, and stays until its replay or its handover.
 void ReplayLog::drop_oldest_writes(size_t count) {
-  auto end = writes_.begin();
-  for (; count > 0 && end != writes_.end(); ++end) {
-    count -= end->copies.empty() ? 0 : 1;
-    for (const Copy& copy : end->copies) {
+  const auto get_copy_key = [](const ReplayRecord& record, const Copy& copy) {
+    return std::tuple(record.disk, record.session.attach_epoch, record.session.counter,
+                      record.session.nonce, copy.server, copy.incarnation);
+  };
+  absl::flat_hash_map<decltype(get_copy_key({}, {})), uint64_t> watermarks;
+  for (const LoggedWrite& write : writes_) {
+    for (const Copy& copy : write.copies) {
+      uint64_t& watermark = watermarks[get_copy_key(write.record, copy)];
+      watermark = std::max(watermark, write.watermark);
+    }
+  }
+  std::erase_if(writes_, [&](const LoggedWrite& write) {
+    const auto is_confirmed = [&](const Copy& copy) {
+      return write.record.sequence < watermarks.at(get_copy_key(write.record, copy));
+    };
+    if (count == 0 || write.copies.empty() || !std::ranges::all_of(write.copies, is_confirmed)) {
+      return false;
+    }
+    --count;
+    for (const Copy& copy : write.copies) {
       if (!copy.is_settled) {
-        add_dropped_writes({.disk = end->record.disk,
+        add_dropped_writes({.disk = write.record.disk,
                             .incarnation = copy.incarnation,
                             .server = copy.server,
                             .sequence = copy.durable_sequence,
-                            .group_epoch = end->record.group_epoch,
-                            .session = end->record.session,
-                            .attach_epoch = end->record.attach_epoch});
+                            .group_epoch = write.record.group_epoch,
+                            .session = write.record.session,
+                            .attach_epoch = write.record.attach_epoch});
       }
     }
-  }
-  writes_.erase(std::remove_if(writes_.begin(), end,
-                               [](const LoggedWrite& write) { return !write.copies.empty(); }),
-                end);
+    return true;
+  });
 }
 
 void ReplayLog::add_dropped_writes(const DroppedWrites& writes) {

@@ -33,6 +33,8 @@ struct LoggedWrite {
   /// The members in `record.group_epoch`. Empty for a write of another process or host, which is
   /// replayed in any case.
   absl::InlinedVector<Copy, 2> copies;
+  /// Every copy has durably confirmed the session's lower sequences. 0 if that is unknown.
+  uint64_t watermark = 0;
   /// Keeps `record` in the persistent memory, also during a replay.
   ReplayRecordTable::Slot slot;
 };
@@ -80,6 +82,8 @@ class ReplayLog {
   bool may_lack_dropped_writes(const pb::ClusterMap& map, DiskId disk) const;
   /// See `ReplayRecordTable::restore_copies`.
   void restore_persistent_copies() { records_.restore_copies(); }
+  /// Returns true while too few of the writes are confirmed, or this host's own, to be dropped.
+  bool is_over_limit() const { return writes_.size() > max_write_count_; }
   size_t get_write_count() const { return writes_.size(); }
 
  private:
@@ -102,6 +106,7 @@ class ReplayLog {
   /// Also enforces `max_write_count_`.
   void prune_writes();
   void erase_overwritten_writes();
+  /// Drops only writes that their servers have confirmed, because they restore no others.
   void drop_oldest_writes(size_t count);
   /// Keeps the entry with the highest sequence.
   void add_dropped_writes(const DroppedWrites& writes);

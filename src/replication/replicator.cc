@@ -22,6 +22,9 @@ constexpr int kMaxRepairCorruptionCount = 2;
 /// Bounds what a server retains for a disk, and what the next owner rewrites, beyond the writes in
 /// flight.
 constexpr uint64_t kMaxUnconfirmedUnits = kMiB / kUnitBytes;
+/// While the replay log is over its limit, a write waits if it is this many sequences above the
+/// watermark, because the log can drop none of those writes.
+constexpr uint64_t kMaxWatermarkDistance = 1024;
 /// A disk without queries for this long frees its allocation map, and its writes stop updating it.
 constexpr Duration kAllocationMapLifetime = 60s;
 
@@ -87,6 +90,7 @@ void Replicator::submit(Fragment fragment, std::optional<LayerId> repair_layer) 
                                                     .flags = flags,
                                                     .is_repair = is_repair,
                                                     .layer = repair_layer.value_or(top_layer_)});
+  write->watermark = get_watermark();
   allocation_map_.assign(location, get_pending_state(*write));
   write->generation = allocation_map_.get_generation(location.group);
   ++group_write_counts_[location.group];
@@ -253,6 +257,11 @@ void Replicator::start_transfer(TransferHandle transfer) {
 }
 
 void Replicator::send_attempts(TransferHandle transfer) {
+  if (pool_.replay_log.is_over_limit() &&
+      transfer->sequence >= get_watermark() + kMaxWatermarkDistance) {
+    transfer->retry_time = pool_.loop.now() + kMaxRetryDelay;
+    return retry_timer_.start_no_later_than(*transfer->retry_time);
+  }
   transfer->retry_time.reset();
   const Fragment& fragment = transfer->fragment;
   IoRequest request{
@@ -490,7 +499,9 @@ void Replicator::log_write(const Transfer& write) {
                  .session = session_,
                  .group = write.fragment.location.group,
                  .attach_epoch = session_.attach_epoch,
-                 .is_zero = write.fragment.operation == Operation::kZero}};
+                 .is_zero = write.fragment.operation == Operation::kZero},
+      // A zeroing that stores nothing starts no commit.
+      .watermark = write.fragment.operation == Operation::kZero ? 0 : write.watermark};
   for (const Attempt& attempt : write.attempts) {
     if (!attempt.position) {
       return;

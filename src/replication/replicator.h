@@ -80,6 +80,8 @@ class Replicator {
     Payload payload;
     /// Of a write. For a held read: the highest sequence that it waits for.
     uint64_t sequence = 0;
+    /// Of a write: the watermark at its submission. No attempt carries a lower one.
+    uint64_t watermark = 0;
     uint8_t flags = 0;
     bool is_repair = false;
     /// No value for a client's read, which uses the top layer of each attempt.

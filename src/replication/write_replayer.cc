@@ -1,11 +1,14 @@
 #include "replication/write_replayer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <ranges>
 #include <span>
 
 #include "base/safety_rule.h"
 #include "placement/merge.h"
+#include "placement/unchecked_store.h"
 #include "protocol/session_codec.h"
 #include "protocol/write_replay.h"
 
@@ -40,6 +43,12 @@ WriteReplayer::~WriteReplayer() {
 }
 
 void WriteReplayer::handle_map() {
+  if (may_lack_dropped_writes() && !std::exchange(has_logged_dropped_writes_, true)) {
+    spdlog::error(
+        "a restarted server may lack writes of disk {:x} that the full replay log has dropped; "
+        "reads wait until its former partners have restored them",
+        disk_);
+  }
   for (LoggedWrite& write : pool_.replay_log.take_suspect_writes(*pool_.map, disk_)) {
     if (write.record.session > session_) {
       // The servers know that session, so this one either moves above it or is fenced.
@@ -83,7 +92,7 @@ bool WriteReplayer::may_lack_dropped_writes() const {
 
 bool WriteReplayer::is_awaited(GroupId group, ServerId server) const {
   if (may_lack_dropped_writes() &&
-      may_read_unverified_store(pool_.map->groups(static_cast<int>(group)))) {
+      may_read_unchecked_store(pool_.map->groups(static_cast<int>(group)))) {
     return true;
   }
   const auto entry = replays_.find(group);
@@ -202,6 +211,7 @@ void WriteReplayer::finish_replay(GroupId group) {
   for (LoggedWrite& write : replay.writes) {
     write.record.group_epoch = replay.group_epoch;
     write.copies = copies;
+    write.watermark = 0;
     pool_.replay_log.add_write(std::move(write));
   }
   replays_.erase(group);

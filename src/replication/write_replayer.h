@@ -71,6 +71,7 @@ class WriteReplayer {
   Task on_answered_;
   Callback<void(ServerId)> on_not_open_;
   bool is_stopped_ = false;
+  bool has_logged_dropped_writes_ = false;
   uint64_t replay_count_ = 0;
   std::map<GroupId, Replay> replays_;
   std::vector<LoggedWrite> later_writes_;

@@ -7,6 +7,7 @@
 #include "server/layers/exclusive_space_counter.h"
 #include "server/layers/extent_collector.h"
 #include "server/membership/membership.h"
+#include "server/repair/former_copy_offerer.h"
 #include "server/repair/scrubber.h"
 #include "server/repair/torn_write_recovery.h"
 #include "server/requests/address_listeners.h"
@@ -44,6 +45,7 @@ class ServerServices {
   SpeedMonitor speed_;
   Membership membership_;
   SyncPlanner planner_;
+  FormerCopyOfferer offerer_{context_, monitor_.get_links()};
   GroupCollector collector_{context_, monitor_.get_links()};
   SpaceBalancer space_balancer_{context_, monitor_, planner_};
   RepairQueue repairs_;

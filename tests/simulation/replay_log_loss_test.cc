@@ -132,6 +132,30 @@ TEST_F(ReplayLogLoss, SlowOverflowDuringAnOutageOfEtcd) {
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
+TEST_F(ReplayLogLoss, OverflowKeepsAWriteThatItsPartnerHoldsInDoubt) {
+  constexpr size_t kMaxWriteCount = 8;
+  host.config.replay_log.max_write_count = kMaxWriteCount;
+  host.restart();
+  write_and_take_image();
+  cluster.get_metadata().set_available(false);
+  // No later commit of its servers makes its confirmation durable.
+  ASSERT_TRUE(disk.write_range(kBlock));
+  for (uint64_t index = 0; index < 2 * kMaxWriteCount; ++index) {
+    ASSERT_TRUE(
+        disk.write_range({find_disjoint_block().offset + index * kSectorBytes, kSectorBytes}));
+  }
+  restart_other_servers_and_etcd();
+  // The partner discards a superseded session's write in doubt that its source lacks.
+  host.restart();
+  ServerNode& server = cluster.get_server(servers[1]);
+  server.device.restore_image(image);
+  server.start();
+  cluster.run_for(15s);
+  cluster.get_server(servers[0]).start();
+  EXPECT_TRUE(disk.read_range(kBlock));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 TEST_F(ReplayLogLoss, SocketDirectoryIsDeletedTogetherWithTheAgent) {
   ASSERT_TRUE(disk.write_range(kBlock));
   crash_servers();

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "placement/unchecked_store.h"
 #include "server/layers/lacked_write.h"
 #include "server/requests/extent_merge.h"
 
@@ -30,8 +31,12 @@ void report_rollback(const ServerContext& context, GroupId group, DiskId disk) {
 std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
                                               const Extent& complete) {
   const pb::Group& entry = context.maps.get_map().groups(group);
+  // An uncompared server has held writes of the group since the loss, so it has dropped any older
+  // copy.
+  const bool may_undo_loss =
+      entry.has_accepted_loss() && !is_uncompared(entry, context.maps.get_own_id());
   // Without `needs_tombstones`, a later zeroing may have left the version of a hole unchanged.
-  if (entry.has_accepted_loss() || context.access.is_deleted(complete.disk) ||
+  if (may_undo_loss || context.access.is_deleted(complete.disk) ||
       (complete.kind == ExtentKind::kZero && !entry.needs_tombstones())) {
     return {};
   }
@@ -68,6 +73,7 @@ bool RollbackRepair::handle_offer(ServerId sender, const pb::GroupEpoch& group,
               .group_epoch = group.epoch(),
               .server = sender,
               .is_urgent = true,
+              .is_repair = true,
               .version = offered.version},
              offered);
   return true;
@@ -89,6 +95,15 @@ bool RollbackRepair::check_extent(GroupId group, const Extent& offered) {
   return !ranges.empty();
 }
 
+void RollbackRepair::report_restored_write(const StoredRange& location) {
+  context_.access.get_layers().report_write(location);
+  // No host logs this write, so only the recorded position reveals a second rollback.
+  context_.store.wait_until_durable([&positions = context_.positions] {
+    positions.record_durable_write();
+    positions.commit_within(Duration::zero());
+  });
+}
+
 void RollbackRepair::start_copy(const CopySource& source, const Extent& offered) {
   const StoredRange location{source.group, offered.disk, offered.range};
   auto copier = std::make_unique<RangeCopier>(
@@ -99,11 +114,11 @@ void RollbackRepair::start_copy(const CopySource& source, const Extent& offered)
       });
   if (offered.kind != ExtentKind::kData) {
     copier->store_extent(offered, {});
-    context_.access.get_layers().report_write(location);
+    report_restored_write(location);
   } else if (copiers_.size() < kMaxCopyCount && !copiers_.contains(location)) {
     (copiers_[location] = std::move(copier))
         ->copy_range(offered.disk, offered.range, [this, location](CopyResult) {
-          context_.access.get_layers().report_write(location);
+          report_restored_write(location);
           copiers_.erase(StoredRange(location));
         });
   }

@@ -1,5 +1,5 @@
 // Undoes a rollback that no recorded position has revealed. The store then counts as complete
-// although it lacks acknowledged writes. A member that returns with one of them *offers* it.
+// although it lacks acknowledged writes. A server that returns with one of them *offers* it.
 #pragma once
 
 #include <map>
@@ -34,6 +34,7 @@ class RollbackRepair {
   /// Returns true if the store lacks a part of `offered`.
   bool check_extent(GroupId group, const Extent& offered);
   void start_copy(const CopySource& source, const Extent& offered);
+  void report_restored_write(const StoredRange& location);
 
   const ServerContext context_;
   PeerLinks& links_;

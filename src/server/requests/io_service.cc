@@ -354,6 +354,7 @@ class IoService::Job final : public PinnedJob, public Pooled<Job> {
       status_ = IoStatus::kRetryLater;
     }
     if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero()) {
+      service_.tombstone_sweeper_.permit_gaps(request_.group, request_.disk);
       if (service_.tombstone_merger_.merge_tombstones(
               request_.group, extent, {request_.session, request_.watermark}, earlier_version)) {
         service_.tombstone_sweeper_.record_trim(request_.group);

@@ -5,10 +5,10 @@
 #include "base/safety_rule.h"
 #include "placement/map_delta.h"
 #include "placement/pool_version.h"
+#include "placement/unchecked_store.h"
 #include "placement/unused_epoch.h"
 #include "protocol/pool_id.h"
 #include "protocol/session_codec.h"
-#include "replication/dropped_writes.h"
 #include "server/repair/rollback_replay.h"
 #include "server/repair/stored_log_cache.h"
 #include "server/requests/io_service.h"
@@ -57,7 +57,7 @@ void answer_seal(PositionRecorder& positions, const std::weak_ptr<InboundConnect
 bool needs_latest_stored_log(const ServerContext& context, const pb::OpenRequest& request) {
   return request.has_stored_log() && request.stored_log().known_batch_ids().empty() &&
          std::ranges::any_of(context.maps.get_map().groups(), [&](const pb::Group& group) {
-           return may_read_unverified_store(group) &&
+           return may_read_unchecked_store(group) &&
                   find_member(group, context.maps.get_own_id()) != nullptr;
          });
 }

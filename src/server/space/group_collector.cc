@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "placement/unchecked_store.h"
 #include "server/sync/dispute_ledger.h"
 #include "server/sync/journal_cursor.h"
 
@@ -81,7 +82,7 @@ bool GroupCollector::is_unneeded(GroupId group) const {
   const MapReplica& maps = context_.maps;
   const pb::Group& entry = maps.get_map().groups(group);
   if (!maps.is_up() || maps.find_own_member(group) != nullptr ||
-      is_home_server(entry, maps.get_own_id()) || count_live_copies(maps.get_map(), entry) < 2) {
+      is_home_server(entry, maps.get_own_id()) || is_uncompared(entry, maps.get_own_id()) || count_live_copies(maps.get_map(), entry) < 2) {
     return false;
   }
   return context_.store.has_extents(group);

@@ -38,6 +38,14 @@ void TombstoneSweeper::record_trim(GroupId group) {
   }
 }
 
+void TombstoneSweeper::permit_gaps(GroupId group, DiskId disk) {
+  const pb::Group& entry = context_.maps.get_map().groups(group);
+  if (!entry.uncompared_servers().empty() &&
+      std::exchange(gap_permits_[{group, disk}], entry.epoch()) != entry.epoch()) {
+    swept_memberships_.erase(group);
+  }
+}
+
 bool TombstoneSweeper::has_unswept_groups() const {
   for (int group = 0; group < context_.maps.get_map().groups_size(); ++group) {
     if (find_membership(group) && !is_swept(group)) {
@@ -54,7 +62,7 @@ std::optional<TombstoneSweeper::Membership> TombstoneSweeper::find_membership(Gr
   }
   const pb::Group& entry = context_.maps.get_map().groups(group);
   return Membership{entry.epoch(), member->state() == pb::Member::COMPLETE,
-                    entry.needs_tombstones()};
+                    entry.needs_tombstones(), !entry.uncompared_servers().empty()};
 }
 
 bool TombstoneSweeper::can_sweep(GroupId group) const {
@@ -98,6 +106,10 @@ void TombstoneSweeper::start_round() {
   if (!round_.empty()) {
     return;
   }
+  absl::erase_if(gap_permits_, [this](const auto& permit) {
+    const pb::Group& entry = context_.maps.get_map().groups(permit.first.first);
+    return entry.uncompared_servers().empty() || entry.epoch() != permit.second;
+  });
   const SessionHistory& history = context_.access.get_history();
   absl::erase_if(groups_without_watermark_, [&](const auto& entry) {
     if (!history.has_watermark(entry.first)) {
@@ -217,7 +229,14 @@ std::vector<Extent> TombstoneSweeper::list_mergeable_runs(std::span<const Extent
     return tombstone.version < get_watermark(tombstone.disk) &&
            can_cover(tombstone.disk, tombstone.range);
   };
-  return list_tombstone_runs(context_.access.get_layers(), extents, is_mergeable, can_cover);
+  const auto can_cover_gap = [&](DiskId disk, ByteRange gap) {
+    const auto& [group, membership] = round_.front();
+    const auto permit = gap_permits_.find({group, disk});
+    return can_cover(disk, gap) &&
+           (!membership.has_uncompared_servers ||
+            (permit != gap_permits_.end() && permit->second == membership.group_epoch));
+  };
+  return list_tombstone_runs(context_.access.get_layers(), extents, is_mergeable, can_cover_gap);
 }
 
 void TombstoneSweeper::finish_batch() {

@@ -11,6 +11,9 @@
 // 3. In that map and any later one, a complete member has all of those writes, and so do the
 //    members of a group with live data together. Unless this server is complete and the group needs
 //    no tombstones, a run therefore ends at any member's extent other than a confirmed tombstone.
+// 4. While the group has uncompared servers, every member may lack such a write. A run then covers
+//    a gap only after the disk's host has sent a sparse trim, which it does not while it suspects a
+//    rollback.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -40,6 +43,8 @@ class TombstoneSweeper {
   /// `group` has a new tombstone. Its merge has seen only the cached neighbors, so a store with its
   /// index on the device sweeps the group once it `has_excess_tombstones`, or after many trims.
   void record_trim(GroupId group);
+  /// Precedes both for a trim with `kIoFlagSparseZero`.
+  void permit_gaps(GroupId group, DiskId disk);
   bool has_unswept_groups() const;
 
  private:
@@ -47,6 +52,7 @@ class TombstoneSweeper {
     Epoch group_epoch = 0;
     bool is_complete = false;
     bool needs_tombstones = false;
+    bool has_uncompared_servers = false;
 
     bool needs_other_members() const { return !is_complete || needs_tombstones; }
     bool operator==(const Membership&) const = default;
@@ -83,6 +89,8 @@ class TombstoneSweeper {
   std::map<GroupId, Membership> swept_memberships_;
   /// The groups with runs of each disk for which this process has had no watermark.
   absl::btree_map<DiskId, absl::btree_set<GroupId>> groups_without_watermark_;
+  /// The group epoch of the latest `permit_gaps`, in the groups with uncompared servers.
+  absl::btree_map<std::pair<GroupId, DiskId>, Epoch> gap_permits_;
   absl::btree_set<GroupId> trimmed_groups_;
   /// Since `trimmed_groups_` was empty.
   uint64_t trim_count_ = 0;

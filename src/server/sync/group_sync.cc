@@ -114,6 +114,11 @@ bool GroupSync::compare_page(const pb::SyncReply& reply) {
     return extent.kind == ExtentKind::kZero && context_.access.get_layers().has_state(extent.disk);
   };
   const std::vector<Extent> holes = list_source_holes(extents);
+  if (plan_.mode == SyncMode::kOffer) {
+    std::ranges::for_each(holes, std::bind_front(&GroupSync::collect_offers, this));
+    std::ranges::for_each(extents, std::bind_front(&GroupSync::collect_offers, this));
+    return true;
+  }
   for (const Extent& extent : extents | std::views::filter(is_layered_tombstone)) {
     compare_extent(extent);
   }
@@ -249,7 +254,7 @@ void GroupSync::continue_page() {
 }
 
 void GroupSync::collect_offers(const Extent& incoming) {
-  if (plan_.mode != SyncMode::kAuthoritative) {
+  if (plan_.mode == SyncMode::kMerge) {
     return;
   }
   for (const Extent& extent : list_offers(incoming)) {

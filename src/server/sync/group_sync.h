@@ -22,6 +22,8 @@ enum class SyncMode : uint8_t {
   kAuthoritative,
   /// No member is complete, and each may have writes that the others lack. The newer version wins.
   kMerge,
+  /// The source is complete, and this server is not a member. It only offers what the source lacks.
+  kOffer,
 };
 
 struct SyncPlan {

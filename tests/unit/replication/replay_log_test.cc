@@ -26,7 +26,8 @@ class ReplayLogTest : public testing::Test {
     LoggedWrite write{.record = {.disk = kDisk,
                                  .range = {offset, kSectorBytes},
                                  .sequence = sequence,
-                                 .group_epoch = 1}};
+                                 .group_epoch = 1},
+                      .watermark = std::min(sequence, pending_sequence)};
     for (const pb::Member& member : group.members()) {
       write.copies.push_back(log.record_reply(map, member, {sequence, recorded_sequence}));
     }
@@ -39,6 +40,8 @@ class ReplayLogTest : public testing::Test {
     log.handle_map(map);
   }
 
+  /// Of a write that stays unacknowledged.
+  uint64_t pending_sequence = kMaxSequence;
   pb::ClusterMap map;
   pb::Group& group = *map.add_groups();
   std::vector<std::byte> bytes;
@@ -70,6 +73,18 @@ TEST_F(ReplayLogTest, DropsTheOldestWritesAtItsLimit) {
   restart_server(0);
   restart_server(1);
   EXPECT_EQ(log.take_suspect_writes(map, kDisk).back().record.sequence, write_count);
+}
+
+TEST_F(ReplayLogTest, DropsNoWriteAboveTheWatermark) {
+  pending_sequence = 10;
+  const uint64_t write_count = 2 * ReplayLogConfig().max_write_count;
+  for (uint64_t sequence = 1; sequence <= write_count; ++sequence) {
+    if (sequence != pending_sequence) {
+      add_write(sequence, 0, sequence * kSectorBytes);
+    }
+  }
+  EXPECT_EQ(log.get_write_count(), write_count - pending_sequence);
+  EXPECT_TRUE(log.is_over_limit());
 }
 
 TEST_F(ReplayLogTest, DropsAWriteOnceTheRestartedServerHasBeenComparedWithAContinuousCopy) {

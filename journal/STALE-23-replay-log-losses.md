@@ -7,7 +7,7 @@
 | --- | --- | --- |
 | The agent ends within a second of the servers, and the socket directory is full or deleted. | A second copy in a System V segment | `ReplayLogLoss.*`, `ReplayLogStorageTest.*` |
 | The state file cannot be saved, and the host then loses its memory. | The manager stores the writes at risk in etcd, as for a released disk. | `UnsavedReplayLog.*` |
-| The log overflows during an outage of etcd. | It drops overwritten writes first. Of the others it keeps the highest commit count, and the map tells whether a restart has lost it. | `ReplayLogLoss.SlowOverflow*`, `DroppedWrite.*` |
+| The log overflows during an outage of etcd. | It drops overwritten writes first. Of the others it keeps the highest commit count, and the map tells whether a restart has lost it. | `ReplayLogLoss.*Overflow*`, `DroppedWrite.*`, `FullReplayLog.*` |
 | The agent stops just before the servers fail, and the host reboots later. | A stop saves the whole log in the state directory. | `ReplayLogLoss.HostReboots*` |
 
 ## Options
@@ -25,7 +25,7 @@ Only the chosen ones were built.
 | After an overflow, always wait for the partner | A power loss with one late server would then stall disks without any rollback. |
 | Ask the restarted server for its position | It proves nothing after a second restart, or once a substitute has copied the image. The map's list does, and a restart that it no longer lists counts as a rollback. |
 
-The host draws the verdict for its own disk alone, so it can invalidate no store. `needs_tombstones` already marks the groups that serve from an unchecked store.
+The host draws the verdict for its own disk alone, so it can invalidate no store. The map marks the groups that serve from an unchecked store.
 An entry is per disk and server, not per group, which would take as many records as the log. After a rollback, the disk's reads therefore wait in all such groups.
 
 ## Cost
@@ -39,9 +39,7 @@ From reading. No CPU time was measured.
 
 ## What remains
 
-- **A dropped write depends on the partner's restoration,** which has [exceptions](../docs/protocol.md#an-undetectable-rollback). In those, the reads wait for the partner and then return older data.
-  This stays open: `FullReplayLog.LosesNoWriteWhosePartnerWasASubstitute` is the expected failure. A fix would make the servers take every newer version of that disk from any holder.
-- A host that has lost its memory and could save no state file gets its writes back only when it reaches a manager. P3 does not let it wait for one, so [the servers apply them](STALE-27-stored-log-without-a-manager.md).
+- A host that has lost its memory and could save no state file cannot wait for a manager (P3), so [the servers return its writes](STALE-27-stored-log-without-a-manager.md).
 - A container whose IPC namespace ends with the agent has only `.replay-log`.
 
 ## Runs
@@ -49,18 +47,37 @@ From reading. No CPU time was measured.
 With both this fix and [STALE-24](STALE-24-unnoticed-failure-of-an-earlier-write.md)'s, all 6,000 seeds passed: 4,000 from 45,000,000, and 1,000 each from 445,000,000 and 945,000,000.
 So did 800 from 45,010,000 in a build whose log held 8 writes; 51 of them ended with a rollback. The random runs still excuse every power loss of a host and every change of owner.
 
-## A design for the dropped writes
+## The dropped writes
 
-Nothing of this is built. An offer by a returning substitute would end only one of the five exceptions, and needs a state in the map, because the host releases its reads when all members are complete.
+The first fix made the reads wait, and left the restoration to the partner. That had five exceptions, in which the reads waited and then returned older data. `FullReplayLog.LosesNoWriteWhosePartnerWasASubstitute` was the expected failure.
+Each is now closed for a host that has its log:
 
-All five lack the same fact: which sectors the dropped writes had. The servers can supply it if the host vouches for the versions:
+| The partner did not restore a write | Fix | Test |
+| --- | --- | --- |
+| of a group that it did not rejoin | The map lists the group's holders when it starts to rely on an unchecked store. A non-member runs the comparison of a synchronization without its copying, and then takes itself off the list. The reads, `needs_tombstones` and the group collector wait for that. | `FullReplayLog.*Substitute*` |
+| that it held in doubt | The log drops a write only after a later write of data has carried a higher watermark to each of its servers. | `ReplayLogLoss.OverflowKeeps*`, `ReplayLogTest.DropsNoWriteAboveTheWatermark` |
+| in a group with an accepted loss | A listed server may offer. It has held the group since the loss, and so has dropped any older copy ([STALE-17](STALE-17-old-copy-fills-holes.md)). | `FullReplayLog.LosesNoWriteAfterAnAcceptedLoss` |
+| between merged tombstones | While the list is not empty, a sweep covers a disk's gaps only after a sparse trim, which a host with a suspicion never sends. | `FullReplayLog.LosesNoWriteBetween*` |
+| whose sector a new session had rewritten | None needed: the session's repair reads wait like any read. | |
 
-1. A dropped entry also keeps the highest version of its writes.
-2. After a suspect verdict, the host asks every up server for its extents of that disk, in the groups with `needs_tombstones`, member or not.
-3. It replays each version up to that bound and above the members' version, as if it were in its log. The reads wait as today, and also for this replay.
+| Option, not built | Why not |
+| --- | --- |
+| The host rebuilds the dropped entries from every server's extent lists, and replays them. This was the earlier plan. | The host may be late. By then a substitute has dropped its copy, or a member has discarded its write in doubt. The partner is never late for its own copy. The host would also need the exact set of acknowledged sequences. |
+| A former substitute rejoins the group until it is complete | It would copy the whole group after every power loss, and a full or slow one would block the group's writes. |
+| No gap is merged while the list is not empty | Trims would again fill a store for as long as a server is down ([SPACE-21](SPACE-21-scattered-trims.md)). |
+| The host confirms its writes by a message with a durable reply before it drops them | A new round trip at the log's limit, for the one case of a write that waits. Its disk is stalled then anyway. |
 
-A server must then keep a former group's copy while the group has `needs_tombstones`, which costs space for as long as any server is down. The bound must exclude the writes that were never acknowledged,
-or an extent in doubt would return after a read has missed it. It takes two new messages, and a change of the group collector that the seeds must check.
+Costs, from reading:
+
+- 4 to 8 bytes in the map for each group with an unchecked store, and a comparison and a map for each former substitute that returns. `needs_tombstones` lasts that much longer.
+- 8 bytes per logged write, and a second hash table in the pass at the limit. The last writes of each disk to each group may stay in the log.
+- While the log is over its limit, a disk with one waiting write stops after 1,024 further ones. Otherwise the log would have no bound (`FullReplayLog.BoundsTheWrites*`).
+- The reads now wait only for the group's own listed servers. Before, they waited for every server of the pool.
+
+Still assumed, from reading:
+
+- The partner's copy survives. If it is wiped or removed, both copies are destroyed. The host does not know the sectors, so it logs an error and reads the older data, where a logged write gives `EIO`.
+- No second rollback removes a restored write before the position is recorded, which the restoration starts at once.
 
 ## STALE-25: a killed agent that does not start again
 

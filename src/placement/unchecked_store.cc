@@ -1,5 +1,7 @@
 #include "placement/unchecked_store.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "placement/holdings.h"

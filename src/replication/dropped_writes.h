@@ -1,6 +1,7 @@
 // What a full replay log keeps of the writes that it drops: for each disk and server process, the
 // commit that covers them. That cannot be replayed, but the map shows whether a rollback has
-// removed it. The servers then restore the writes (placement/unchecked_store.h). See journal/STALE-23-replay-log-losses.md.
+// removed it. The servers then restore the writes (placement/unchecked_store.h). See
+// journal/STALE-23-replay-log-losses.md.
 #pragma once
 
 #include <bit>

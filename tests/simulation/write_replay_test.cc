@@ -491,20 +491,15 @@ TEST_F(ReplayTransfer, StoredLogOutlastsAPartnerThatFailsAfterTheOpen) {
   ASSERT_TRUE(cluster.write_block());
   // Its watermark confirms `kBlock`, so the next session does not repair that.
   ASSERT_TRUE(cluster.disk.write_range(kHole));
-  isolate_host_from_servers();
-  server.crash(CrashKind::kPowerLoss);
+  cluster.crash_all_servers();
+  ASSERT_NO_FATAL_FAILURE(crash_host_and_managers());
   server.device.restore_image(image);
   cluster.block_backfill(1);
-  server.start();
-  // The other servers would evict it before it listens.
-  for (const bool is_paused : {true, false}) {
-    for (const ServerId index : {0, 2, 3}) {
-      cluster.get_server(index).set_paused(is_paused);
-    }
-    cluster.run_for(500ms);
+  for (ServerNode* node : cluster.get_servers()) {
+    node->start();
   }
-  ASSERT_NO_FATAL_FAILURE(crash_host_and_managers());
-  cluster.get_network().heal_all();
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.get_map().groups(0).members(0).state(), pb::Member::COMPLETE);
   host.start();
   ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
   ASSERT_EQ(cluster.get_map().groups(0).members(1).state(), pb::Member::UNVERIFIED);

@@ -47,7 +47,8 @@ std::optional<CopySource> FormerCopyOfferer::find_source(GroupId group) const {
 
 void FormerCopyOfferer::run_step() {
   auto offers = std::views::values(offers_);
-  size_t sync_count = std::ranges::count_if(offers, [](const Offer& offer) { return !!offer.sync; });
+  size_t sync_count =
+      std::ranges::count_if(offers, [](const Offer& offer) { return !!offer.sync; });
   for (Offer& offer : offers) {
     offer.is_done = offer.is_done || !context_.store.has_extents(offer.source.group);
     if (!offer.is_done && !offer.sync && sync_count < kMaxSyncCount &&

@@ -82,7 +82,8 @@ bool GroupCollector::is_unneeded(GroupId group) const {
   const MapReplica& maps = context_.maps;
   const pb::Group& entry = maps.get_map().groups(group);
   if (!maps.is_up() || maps.find_own_member(group) != nullptr ||
-      is_home_server(entry, maps.get_own_id()) || is_uncompared(entry, maps.get_own_id()) || count_live_copies(maps.get_map(), entry) < 2) {
+      is_home_server(entry, maps.get_own_id()) || is_uncompared(entry, maps.get_own_id()) ||
+      count_live_copies(maps.get_map(), entry) < 2) {
     return false;
   }
   return context_.store.has_extents(group);

@@ -139,6 +139,9 @@ void HostNode::start_role(SimProcess& process, Network& network, MetadataStore& 
       return std::span(shared_memory_);
     });
   }
+  if (std::getenv("FLOWDISK_TEST_TINY_REPLAY_LOG") != nullptr) {
+    config.replay_log.max_write_count = 8;
+  }
   config.replay_log.final_records = final_records_;
   config.replay_log.on_final_records_unneeded = nullptr;
   if (!final_records_.empty()) {

@@ -81,3 +81,12 @@ A model-labelled review, at 629ae293, of the changed checks that the tables abov
 | The mark of `index_exhausts_server_memory.py --idle` | As strict: it must pass although SPACE-3 is open. |
 
 REPAIR-11's late scrub is listed as REPAIR-21. A row under its own ID would have made its script an expected failure.
+
+## Restored since
+
+| Check | Now |
+| --- | --- |
+| Store format 1 in the simulator | CI repeats the suites that check stored data in format 1, about 300 tests. The 1,255 directed tests without `Slow` in their name ran once in it. Two fail by design, because they need the conversion. The third failure was a fault of the [ledger's order](limit-ledger.md#large-requests) in either format. |
+| `SlowSmallOverwrites` | It runs in both formats, with the expected failure SPACE-8 in format 1. |
+| Changes of a policy under the ledger | `AppliesEachChangedLimitWithinASecond` and `CountsADiskFromWhenItJoinsUntilItLeaves` |
+| The evictions of 0.2.1's `failure_detection_test` | The planner's test has a minority that evicts the others without connected hosts, and one that evicts itself. If only one of the unreachable servers sends heartbeats or a report, the planner also evicts the others, where 0.2.1 evicted only the observer. The test states that. |

@@ -393,6 +393,36 @@ TEST(LimitLedger, TakesOverFromTheSharesWithoutAStall) {
   pool.expect_limit();
 }
 
+TEST(LimitLedger, AppliesEachChangedLimitWithinASecond) {
+  LedgerPool pool(1000, 3);
+  pool.start_all_disks(kSectorReads);
+  pool.run_for(2s);
+  for (const double limit : {300, 900, 100}) {
+    call_api_checked(pool, "PUT", "/v1/policies/tenant", {{"limit", static_cast<int>(limit)}});
+    pool.run_for(1s);
+    EXPECT_THAT(pool.measure_total_rate(pool.run_period(5s)),
+                testing::AllOf(testing::Ge(0.97 * limit), testing::Le(limit)));
+  }
+}
+
+TEST(LimitLedger, CountsADiskFromWhenItJoinsUntilItLeaves) {
+  LedgerPool pool(600, 1);
+  SimDisk& other = pool.add_disk({.name = "other", .host = 1, .limit = 1000});
+  pool.start_all_disks(kSectorReads);
+  pool.run_for(2s);
+  const auto expect_rates = [&](double member_rate, double other_rate) {
+    pool.run_for(1s);
+    const check::Period period = pool.run_period(5s);
+    EXPECT_NEAR(pool.get_disk(0).measure_period(period).units_per_second, member_rate, 15);
+    EXPECT_NEAR(other.measure_period(period).units_per_second, other_rate, 15);
+    EXPECT_LE(pool.measure_total_rate(period), member_rate + other_rate);
+  };
+  call_api_checked(pool, "PUT", "/v1/disks/other/policy", {{"policy", "tenant"}});
+  expect_rates(300, 300);
+  call_api_checked(pool, "PUT", "/v1/disks/other/policy", {{"leave_policy", true}, {"limit", 200}});
+  expect_rates(600, 200);
+}
+
 TEST(LimitLedger, AppliesALowerLimitToAHostThatMissedIt) {
   LedgerPool pool(1000, 2);
   pool.start_all_disks(kSectorReads);

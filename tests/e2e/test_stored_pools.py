@@ -72,7 +72,8 @@ def test_stored_pool_serves_its_disks(start_cluster, release):
     if "guest/region" in pool.files:
         resume_stored_guest(pool)
     assert list_store_formats(cluster) == {1}
-    cluster.run("upgrade", "finalize")
+    with cluster.expect_log_message(SERVERS[0], "the store now has format 2"):
+        cluster.run("upgrade", "finalize")
     assert read_map(cluster).pool_version == CURRENT_POOL_VERSION
     wait_until(lambda: list_store_formats(cluster) == {2}, "every store has format 2", 30)
     uris["detached"] = cluster.attach_disk("detached", "host-1")

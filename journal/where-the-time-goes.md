@@ -235,3 +235,18 @@ The slowest server had given up half of its groups by the end, but a run of 13 s
 [Overlapping requests now execute together](QOS-34-late-server-and-hot-blocks.md), and [hosts leave a slow coordinator](slow-coordinators.md). Both causes were inferred from the machines and fixed in the simulator.
 Were they the true ones? Only these machines have the stolen time that showed them. A quarter of the pool answers it, with 34 servers of 3,000 units/s and both builds in turn.
 If so, one run at full size shows what the main job gets.
+
+## A quarter of the pool, at 7fa8df56
+
+34 servers with devices of 3,000 units/s served 100 hosts on 25 machines, at 89% reserved and a depth of 128, for 50 s without a fault. The builds alternated twice. No host was redirected, so this says nothing about coordinators.
+
+| | 7fa8df56 | 953cf9a1 |
+| --- | --- | --- |
+| windows met | **99.0 and 100%** | 93.1 and 98.0% |
+| of paced disks on hosts with under 2 of 8 cores stolen | **100 and 100%** | 96.1 and 98.5% |
+| of paced disks on hosts with over 3 cores stolen | 89 and 100% | 65 and 69% |
+| the payment disks' p99, from their schedule | 680 and 70 ms | 2,604 and 1,617 ms |
+| utilization | 95.5 and 95.5% | 94.5 and 95.6% |
+| servers with over 2 cores stolen | 5 and 8 | 4 and 4 |
+
+P1 to P4 held in each run, and every miss had an event. **The misses on quiet hosts are gone,** as the simulator had predicted for hot blocks. The new build also has cheaper TLS and earlier leaves, so the gain is not that one change's alone.

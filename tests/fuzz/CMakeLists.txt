@@ -16,6 +16,7 @@ add_fuzzer(api 50 flowdisk_sim_cluster flowdisk_api)
 add_fuzzer(nbd 5000 flowdisk_nbd flowdisk_sim_runtime)
 add_fuzzer(store 300 flowdisk_store flowdisk_sim_runtime)
 add_fuzzer(text 5000 flowdisk_config flowdisk_metadata flowdisk_api)
+add_fuzzer(tls 2000 flowdisk_linux flowdisk_sim_runtime)
 add_fuzzer(vhost 1500 flowdisk_vhost flowdisk_sim_vhost)
 add_fuzzer(wire 100 flowdisk_sim_cluster)
 add_test(NAME fuzz.wire.map_with_fewer_servers

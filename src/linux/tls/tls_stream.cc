@@ -10,6 +10,8 @@ namespace flowdisk {
 namespace {
 
 constexpr size_t kHeaderBytes = SSL3_RT_HEADER_LENGTH;
+/// Of the data with its padding, the content type and the tag.
+constexpr size_t kMaxLength = TlsStream::kMaxRecordBytes + 1 + AesGcm::kTagBytes;
 /// The content type and the legacy version of every encrypted record. Its length follows.
 constexpr std::array kHeaderPrefix{std::byte{SSL3_RT_APPLICATION_DATA}, std::byte{3}, std::byte{3}};
 /// The type and length of a KeyUpdate message. One byte follows: 1 requests an update in return.
@@ -27,8 +29,7 @@ Result<size_t> read_record_size(ByteSpan bytes) {
   }
   // The tag covers the other fields.
   const size_t length = std::to_integer<size_t>(bytes[3]) << 8 | std::to_integer<size_t>(bytes[4]);
-  if (length <= AesGcm::kTagBytes ||
-      kHeaderBytes + length > TlsStream::kMaxRecordBytes + TlsStream::kMaxRecordOverhead) {
+  if (length <= AesGcm::kTagBytes || length > kMaxLength) {
     return make_record_error(fmt::format("a record has the invalid length {}", length));
   }
   return kHeaderBytes + length;
@@ -80,8 +81,7 @@ size_t TlsStream::write_record(uint8_t content_type, std::span<const ByteSpan> p
   for (const ByteSpan part : plaintext) {
     length += part.size();
   }
-  FLOWDISK_CHECK(length <= kMaxRecordBytes + 1 + AesGcm::kTagBytes &&
-                 kHeaderBytes + length <= output.size());
+  FLOWDISK_CHECK(length <= kMaxLength && kHeaderBytes + length <= output.size());
   std::ranges::copy(kHeaderPrefix, output.begin());
   output[3] = static_cast<std::byte>(length >> 8);
   output[4] = static_cast<std::byte>(length);
@@ -101,7 +101,7 @@ Result<size_t> TlsStream::decrypt(ByteSpan ciphertext, std::span<std::byte> outp
       ByteSpan remainder = output.first(*data_size);
       decoder->consume(remainder);
       size = remainder.size();
-      std::memmove(output.data(), remainder.data(), size);
+      std::memmove(output.data(), output.data() + *data_size - size, size);
     } else {
       size += *data_size;
     }

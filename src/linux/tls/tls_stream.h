@@ -19,9 +19,8 @@ namespace flowdisk {
 class TlsStream {
  public:
   static constexpr size_t kMaxRecordBytes = 16384;
-  /// Of the padding, content type, tag and header of a peer's record. Also covers those of an own
-  /// record, and a key update before it.
-  static constexpr size_t kMaxRecordOverhead = 256 + 5;
+  /// Covers a record's header, content type and tag, and a key update before it.
+  static constexpr size_t kMaxRecordOverhead = 64;
   /// Half of the 2^24.5 records that RFC 8446, section 5.5, allows for one AES-GCM key.
   static constexpr uint64_t kRecordsPerKey = 1 << 23;
 

@@ -167,7 +167,7 @@ TEST_P(TlsStreamTest, RefusesEveryRecordAfterACorruptOne) {
 }
 
 TEST_P(TlsStreamTest, RefusesInvalidLengths) {
-  for (const int length : {0, 16, 16641, 65535}) {
+  for (const int length : {0, 16, 16402, 65535}) {
     start_stream();
     const std::array<uint8_t, 5> header{23, 3, 3, static_cast<uint8_t>(length >> 8),
                                         static_cast<uint8_t>(length)};

@@ -1,6 +1,6 @@
 find_package(benchmark REQUIRED)
 
-add_executable(flowdisk-roofline roofline.cc)
+add_executable(flowdisk-roofline roofline.cc stream_roofline.cc)
 target_link_libraries(flowdisk-roofline PRIVATE flowdisk_linux benchmark::benchmark_main)
 
 add_executable(flowdisk-network-benchmark network_benchmark.cc)

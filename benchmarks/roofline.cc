@@ -2,9 +2,6 @@
 // The storage benchmarks create an unnamed 512 MiB file in the working directory.
 #include <benchmark/benchmark.h>
 #include <fcntl.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <openssl/evp.h>
 #include <sys/socket.h>
 #include <sys/uio.h>
 
@@ -13,40 +10,16 @@
 #include <thread>
 
 #include "base/checksum.h"
-#include "linux/file_descriptor.h"
 #include "linux/loop/ring.h"
+#include "linux/tls/aes_gcm.h"
 #include "runtime/storage.h"
+#include "socket_pairs.h"
 
 namespace flowdisk {
 namespace {
 
 constexpr size_t kHeaderBytes = 64;
 constexpr size_t kFileBytes = 512 * kMiB;
-
-using SocketPair = std::array<FileDescriptor, 2>;
-
-SocketPair create_unix_pair() {
-  std::array<int, 2> descriptors{};
-  FLOWDISK_CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, descriptors.data()) == 0);
-  return {FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
-}
-
-SocketPair create_tcp_pair() {
-  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  auto* const pointer = reinterpret_cast<sockaddr*>(&address);
-  socklen_t size = sizeof(address);
-  SocketPair pair{FileDescriptor(socket(AF_INET, SOCK_STREAM, 0))};
-  FLOWDISK_CHECK(bind(listener.get(), pointer, size) == 0 && listen(listener.get(), 1) == 0 &&
-                 getsockname(listener.get(), pointer, &size) == 0 &&
-                 connect(pair[0].get(), pointer, size) == 0);
-  pair[1] = FileDescriptor(accept(listener.get(), nullptr, nullptr));
-  for (const FileDescriptor& end : pair) {
-    const int is_enabled = 1;
-    setsockopt(end.get(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(is_enabled));
-  }
-  return pair;
-}
 
 int get_prefilled_file() {
   static const FileDescriptor file = [] {
@@ -85,17 +58,13 @@ void measure_checksum(benchmark::State& state) {
   }
 }
 
-void measure_encryption(benchmark::State& state) {
-  std::array<unsigned char, kUnitBytes> data{};
-  EVP_CIPHER_CTX* context = EVP_CIPHER_CTX_new();
-  EVP_EncryptInit(context, EVP_aes_128_gcm(), data.data(), nullptr);
+void measure_encryption(benchmark::State& state, decltype(&create_aes_gcm) create_cipher) {
+  const std::unique_ptr<AesGcm> cipher = create_cipher({});
+  const Buffer data = Buffer::allocate_zeroed(kUnitBytes);
+  const Buffer output = Buffer::allocate(kUnitBytes + AesGcm::kTagBytes);
   for (auto _ : state) {
-    int size = 0;
-    EVP_EncryptInit(context, nullptr, nullptr, data.data());
-    FLOWDISK_CHECK(EVP_EncryptUpdate(context, data.data(), &size, data.data(), data.size()) == 1);
-    EVP_EncryptFinal(context, data.data(), &size);
+    cipher->encrypt({}, {}, {{data.span()}}, output.data());
   }
-  EVP_CIPHER_CTX_free(context);
 }
 
 /// Exchanges requests for 8 KiB replies with another thread. The argument is the number of requests
@@ -162,7 +131,8 @@ void add_batch_sizes(benchmark::internal::Benchmark* benchmark) {
 BENCHMARK(measure_system_call);
 BENCHMARK(measure_copy)->Arg(1)->Arg(1024);
 BENCHMARK(measure_checksum);
-BENCHMARK(measure_encryption);
+BENCHMARK_CAPTURE(measure_encryption, product, create_aes_gcm);
+BENCHMARK_CAPTURE(measure_encryption, openssl, create_portable_aes_gcm);
 BENCHMARK_CAPTURE(measure_socket, unix_socket, create_unix_pair)->Apply(add_batch_sizes);
 BENCHMARK_CAPTURE(measure_socket, tcp, create_tcp_pair)->Apply(add_batch_sizes);
 BENCHMARK(measure_storage_read)->Apply(add_batch_sizes);

@@ -169,7 +169,6 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     entry.tag = tag;
     entry.tag.units = std::max(1U, tag.units);
     entry.job = std::move(job);
-    entry.arrival_time = loop_.now();
     entry.overdue_time.reset();
     entry.is_probe = false;
     return entry;
@@ -351,6 +350,7 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   }
 
   void finish_jobs() {
+    const Time now = completed_entries_.empty() ? Time() : loop_.now();
     for (; !completed_entries_.empty(); completed_entries_.pop_front()) {
       Entry& entry = *completed_entries_.front();
       started_entries_.erase(started_entries_.iterator_to(entry));
@@ -358,7 +358,6 @@ class ScheduledDeviceQueue final : public DeviceQueue {
         record_completion(entry.store_slot);
       }
       if (entry.job->is_due) {
-        const Time now = loop_.now();
         gate_.get_budget().record_service_time(now, now - entry.store_slot.start_time);
       }
       if (!entry.is_probe) {

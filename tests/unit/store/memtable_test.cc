@@ -56,8 +56,17 @@ TEST(IndexMemtable, ReturnsTheLatestSequenceOfEachSectorAndLayer) {
                       .kind = random.generate_bool(0.3) ? EntryKind::kAbsent : EntryKind::kZero,
                       .sequence = sequence,
                       .location_or_length = generate_length()};
-    memtable.assign({1, layer, {}, entry}, /*keeps_removal=*/false);
-    for (uint64_t sector = entry.sector; sector < entry.get_end(); ++sector) {
+    std::vector<Entry> following;
+    uint64_t end = entry.get_end();
+    while (entry.kind == EntryKind::kZero && following.size() < Memtable::kMaxFollowingCount &&
+           random.generate_bool(0.7)) {
+      following.push_back(entry.clip(entry.sector, entry.sector + kMaxBlockSectors));
+      following.back().sector = end;
+      end = following.back().get_end();
+    }
+    memtable.assign({1, layer, {}, entry}, following, /*keeps_removal=*/false,
+                    [](const Entry&, bool) {});
+    for (uint64_t sector = entry.sector; sector < end; ++sector) {
       if (entry.kind == EntryKind::kAbsent) {
         model.erase({layer, sector});
       } else {

@@ -51,8 +51,8 @@ struct RunEntry {
   bool is_removal() const { return entry.kind == EntryKind::kAbsent; }
 };
 
-/// Unlike `clear`, `resize(0)` keeps its storage.
-using RunEntries = absl::InlinedVector<RunEntry, 2>;
+/// The blocks of a fragment need no allocation. Unlike `clear`, `resize(0)` keeps its storage.
+using RunEntries = absl::InlinedVector<RunEntry, count_units(kMaxFragmentBytes)>;
 
 /// Counts the entries of one fragment, which share their sequence, as one extent.
 class ExtentCounter {

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 #include <span>
 #include <utility>
 
 #include "placement/pool_version.h"
 #include "qos/control_periods.h"
 #include "qos/rate_budget.h"
+#include "qos/reservation_clock.h"
 #include "qos/saturation.h"
 
 namespace flowdisk::host {
@@ -53,6 +55,34 @@ Duration find_typical_delay(const std::vector<DueTotals>& totals) {
   }
   std::ranges::sort(delays);
   return delays[(delays.size() - 1) / 2];
+}
+
+/// Late jobs with a skew level cause no lag.
+bool has_late_jobs(const ServerLoad& load) {
+  return load.deadline_lag_ms > 0 || load.urgent_backlog.get_value() >= kLagResolution;
+}
+
+/// Each period counts with its mean latency, so that a brief incident outweighs the time around it.
+Diagnosis find_largest_loss(auto&& periods, bool has_overlaps) {
+  double total = 0;
+  std::map<pb::UnmetCause, double> cause_losses;
+  std::map<Diagnosis, double> losses;
+  for (const auto& period : periods) {
+    total += period.mean_latency * period.total;
+    for (const auto& [diagnosis, seconds] : period.losses) {
+      cause_losses[diagnosis.cause] += period.mean_latency * seconds;
+      losses[diagnosis] += period.mean_latency * seconds;
+    }
+  }
+  // The nodes with one cause count together, under the name of the worst.
+  losses.try_emplace({pb::CAUSE_QUEUE_DEPTH});
+  // So far it has the device time of the periods in which no server was slower than its peers.
+  double& unexplained_loss = cause_losses[pb::CAUSE_QUEUE_DEPTH];
+  unexplained_loss = has_overlaps ? unexplained_loss : kMinLossFraction * total;
+  const auto get_rank = [&](const auto& entry) {
+    return std::pair(cause_losses.at(entry.first.cause), entry.second);
+  };
+  return std::ranges::max_element(losses, {}, get_rank)->first;
 }
 
 }  // namespace
@@ -192,27 +222,19 @@ void CauseAnalyzer::attribute_host(const DueTotals& sum, Duration host_delay,
   }
 }
 
-// Each period counts with its mean latency, so that a brief incident outweighs the time around it.
 Diagnosis CauseAnalyzer::diagnose_periods(bool has_overlaps) const {
-  double total = 0;
-  std::map<pb::UnmetCause, double> cause_losses;
-  std::map<Diagnosis, double> losses;
-  for (const Period& period : periods_) {
-    total += period.mean_latency * period.total;
-    for (const auto& [diagnosis, seconds] : period.losses) {
-      cause_losses[diagnosis.cause] += period.mean_latency * seconds;
-      losses[diagnosis] += period.mean_latency * seconds;
-    }
+  const Diagnosis diagnosis = find_largest_loss(periods_, has_overlaps);
+  if (diagnosis.cause != pb::CAUSE_QUEUE_DEPTH && diagnosis.cause != pb::CAUSE_OVERCOMMITTED) {
+    return diagnosis;
   }
-  // The nodes with one cause count together, under the name of the worst.
-  losses.try_emplace({pb::CAUSE_QUEUE_DEPTH});
-  // So far it has the device time of the periods in which no server was slower than its peers.
-  double& unexplained_loss = cause_losses[pb::CAUSE_QUEUE_DEPTH];
-  unexplained_loss = has_overlaps ? unexplained_loss : kMinLossFraction * total;
-  const auto get_rank = [&](const auto& entry) {
-    return std::pair(cause_losses.at(entry.first.cause), entry.second);
+  // In a busy pool, the queueing before a miss outweighs the first second of a slow server.
+  const auto is_old = [this](const Period& period) {
+    return period.end_time <= sample_time_ - kMaxOnsetDelay;
   };
-  const Diagnosis& diagnosis = std::ranges::max_element(losses, {}, get_rank)->first;
+  if (Diagnosis recent = find_largest_loss(periods_ | std::views::drop_while(is_old), has_overlaps);
+      recent.cause == pb::CAUSE_SLOW_SERVER) {
+    return recent;
+  }
   return has_overlaps && diagnosis.cause == pb::CAUSE_QUEUE_DEPTH &&
                  is_upgrade_finalized(*pool_.get_map())
              ? Diagnosis{pb::CAUSE_OVERLAPPING_REQUESTS}
@@ -227,7 +249,7 @@ Diagnosis CauseAnalyzer::diagnose_devices(const std::vector<DueTotals>& totals) 
   for (ServerId server = 0; server < totals.size(); ++server) {
     if (totals[server].count > 0) {
       servers.push_back(server);
-      is_late |= pool_.get_server_state(server).load.deadline_lag_ms > 0;
+      is_late |= has_late_jobs(pool_.get_server_state(server).load);
     }
   }
   std::ranges::sort(servers, std::greater(),

@@ -158,6 +158,58 @@ TEST_F(UnmetReport, AgentRestart) {
   expect_cause("failover", 2s);
 }
 
+TEST_F(UnmetReport, AgentRestartBeforeALateRequest) {
+  SimDisk& disk = start_flow(1000, 800, 8);
+  cluster.run_for(8s);
+  cluster.get_host(0).crash();
+  // The client's process does not run until 500 ms after another one has connected.
+  disk.stop_workloads();
+  disk.get_client().close();
+  cluster.run_for(2s);
+  cluster.get_host(0).start();
+  DiskClient& reader = disk.connect_reader(disk.get_client().get_socket_path());
+  ASSERT_TRUE(cluster.wait_until([&] { return reader.is_connected(); }));
+  cluster.run_for(500ms);
+  for (uint64_t index = 0; index < 8; ++index) {
+    reader.submit_request(check::RequestType::kRead, {index * kUnitBytes, kUnitBytes});
+  }
+  expect_cause("failover", 2s);
+}
+
+/// As in scenarios/qos/zipf-slow-20.toml.
+class BusyPoolUnmetReport : public UnmetReport {
+ protected:
+  BusyPoolUnmetReport()
+      : UnmetReport({.server_count = 12,
+                     .host_count = 4,
+                     .layout = {.group_count = 480},
+                     .server = {.device_model = DeviceModelConfig{.units_per_second = 1500}}}) {}
+
+  void start_zipf_writers(uint64_t reservation) {
+    for (size_t index = 0; index < 24; ++index) {
+      cluster.add_disk({.host = index % 4, .size_bytes = 8 * kMiB, .reservation = reservation});
+    }
+    for (const auto& disk : cluster.get_disks()) {
+      disk->get_client().disable_stamps();
+      disk->start_workload({.write_share = 0.7, .zipf_exponent = 0.9});
+    }
+  }
+};
+
+TEST_F(BusyPoolUnmetReport, SlowDeviceBesideZipfWriters) {
+  start_zipf_writers(350);
+  cluster.run_for(2s);
+  cluster.get_server(1).get_role().set_model_speed(0.2);
+  cluster.run_for(3s);
+  EXPECT_THAT(list_event_causes(), testing::AllOf(Not(IsEmpty()), Each("slow_server")));
+}
+
+TEST_F(BusyPoolUnmetReport, DevicesThatSkewOverloadsAreNoShallowQueue) {
+  start_zipf_writers(420);
+  cluster.run_for(5s);
+  EXPECT_THAT(list_event_causes(), testing::AllOf(Not(IsEmpty()), Each(Not("queue_depth"))));
+}
+
 TEST_F(UnmetReport, SlowCoordinatorLinks) {
   start_flow(2000, 0, 8);
   cluster.cut_direct_paths(0);

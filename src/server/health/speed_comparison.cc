@@ -203,8 +203,7 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
   const double capacity = own.late_time_share() > kStarvedTimeShare
                               ? std::max(own.device_capacity(), own.current().units())
                               : own.device_capacity();
-  if ((kSlowDeviceFactor * capacity < expected_capacity &&
-       has_slow_device_probes(own, peers)) ||
+  if ((kSlowDeviceFactor * capacity < expected_capacity && has_slow_device_probes(own, peers)) ||
       (has_degraded_device(own, peers, peak_capacity) && is_device_bottleneck(own, peers))) {
     // A probe write takes several iterations of a saturated event loop.
     const std::string_view resource =

@@ -7,6 +7,8 @@ happens to the agent, its state file, its host, the manager and etcd meanwhile. 
 return the last acknowledged value, or wait for the late server.
 
 --seed N and --rounds N select the combinations, and --force NAME=VALUE,... fixes some choices.
+--servers N sets the size of the pool. --overflow adds enough writes that the log drops those
+requests (STALE-23).
 --kill-holder also ends the socket holder at the crash. With agent=frozen, that is outside the fault
 model, and shows that this script detects a stale read.
 """
@@ -16,6 +18,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import sys
 import time
 
@@ -23,6 +26,7 @@ import nbd
 import psutil
 from local_pool import (
     BLOCK_BYTES,
+    MIB,
     STRIPE_BYTES,
     LocalPool,
     SetupError,
@@ -40,6 +44,8 @@ OFFSETS = [stripe * STRIPE_BYTES + block * BLOCK_BYTES for stripe in range(24) f
 LOCAL_SAVE_SECONDS = 2.5
 # A manager must be elected and store the log.
 REMOTE_SAVE_SECONDS = 10
+# The replay log holds 262,144 writes.
+OVERFLOW_BYTES = 140 * MIB
 CHOICES = dict(
     snapshot=["no", "no", "yes"],
     earlier_stall=["no", "yes"],
@@ -53,6 +59,10 @@ CHOICES = dict(
     move=["no", "no", "detach", "force"],
     later_power_loss=["no", "no", "yes"],
     later_snapshot=["no", "yes"],
+    # The late server may then be a substitute. It needs a fourth server.
+    earlier_failure=["no", "yes"],
+    # The late server may also start with the others, and stay or crash again.
+    late_start=["yes", "yes", "no", "crash"],
 )
 
 
@@ -74,7 +84,7 @@ def check_labels(uri: str, expected: dict[int, str], step: str, may_wait: bool) 
 class ReplayTest:
     def __init__(self, pool: LocalPool, seed: int) -> None:
         self.pool, self.rng, self.host = pool, random.Random(seed), "host-0"
-        self.uri = pool.create_attached_disk("vm", "4M")
+        self.uri = pool.create_attached_disk("vm", "256M")
         self.labels = dict.fromkeys(OFFSETS, "zeros")
         self.request_count = 0
 
@@ -107,6 +117,11 @@ class ReplayTest:
         check_labels(uri, expected, f"snapshot {name}", may_wait)
         self.pool.run("snapshot", "detach", *target, "--force", check=False)
 
+    def overflow_log(self) -> None:
+        command = "fio --name=overflow --thread --ioengine=nbd --rw=write --bs=512 --iodepth=128"
+        options = [f"--uri={self.uri}", f"--offset={4 * MIB}", f"--size={OVERFLOW_BYTES}"]
+        subprocess.run(command.split() + options, stdout=subprocess.DEVNULL, check=True)
+
     def start_nodes(self, *nodes: str) -> None:
         if stopped_nodes := set(nodes) - set(self.pool.get_process_ids()):
             self.pool.control("start", *stopped_nodes)
@@ -126,7 +141,7 @@ class ReplayTest:
         if fate not in ("running", "stopped"):
             agent.suspend()
         victims = pool.servers + [self.host] * (fate == "killed")
-        pool.crash_nodes({name: process_ids[name] for name in victims})
+        pool.crash_nodes({name: process_ids[name] for name in victims if name in process_ids})
         if fate == "stopped":
             pool.control("stop", self.host)
         elif fate in ("resumed", "thawed_kill"):
@@ -152,7 +167,10 @@ class ReplayTest:
 
     def run_round(self, choices: dict[str, str]) -> None:
         pool, rng, image_path = self.pool, self.rng, self.pool.root / "image"
-        restarted_server, late_server = rng.sample(pool.servers, 2)
+        restarted_server, late_server, *other_servers = rng.sample(pool.servers, len(pool.servers))
+        if choices["earlier_failure"] == "yes" and len(other_servers) > 1:
+            pool.control("kill", other_servers[0])
+            pool.wait_for_rebuild(len(pool.servers) - 1)
         handle = reconnect_nbd(self.uri)
         self.change_blocks(handle, 40)
         if choices["snapshot"] == "yes":
@@ -171,6 +189,8 @@ class ReplayTest:
         shutil.copyfile(pool.get_device_path(restarted_server), image_path)
         pool.control("resume", restarted_server)
         self.change_blocks(handle, rng.choice([5, 20, 60]))
+        if "--overflow" in sys.argv:
+            self.overflow_log()
         self.crash_servers(choices)
         del handle
         if choices["manager"] == "down":
@@ -182,11 +202,15 @@ class ReplayTest:
             self.cut_host_power()
         if choices["rollback"] == "yes":
             shutil.copyfile(image_path, pool.get_device_path(restarted_server))
-        self.start_nodes(*(set(pool.servers) - {late_server}))
+        late_servers = {late_server} if choices["late_start"] == "yes" else set()
+        self.start_nodes(*(set(pool.servers) - late_servers))
         if choices["etcd_at_start"] == "down":
             time.sleep(8)  # Covers the joins, and the eviction of the late server.
             pool.control("kill", "etcd-0")
         self.start_nodes(self.host)
+        if choices["late_start"] == "crash":
+            time.sleep(rng.uniform(0, 1.5))
+            pool.control("kill", late_server)
         if choices["move"] != "no" and choices["manager"] == choices["etcd_at_start"] == "up":
             self.move_disk(choices["move"] == "force")
         self.check_blocks("after the restart", may_wait=True)
@@ -227,7 +251,8 @@ def main(_is_control: bool) -> tuple[bool, str]:
     forced = dict(pair.split("=") for pair in get_option("--force", "").split(",") if pair)
     if unknown := [pair for pair in forced.items() if pair[1] not in CHOICES.get(pair[0], [])]:
         raise SetupError(f"--force {unknown}: expected choices of {CHOICES}")
-    with LocalPool(server_iops=0, server_size="32M", hosts=3) as pool:
+    server_count, size = get_option("--servers", 3), "512M" if "--overflow" in sys.argv else "32M"
+    with LocalPool(servers=server_count, server_iops=0, server_size=size, hosts=3) as pool:
         test = ReplayTest(pool, seed)
         for index in range(round_count):
             rng = random.Random(f"{seed}/{index}")

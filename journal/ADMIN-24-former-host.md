@@ -21,3 +21,4 @@ Two more designs were considered for 0.3.0, and fail for the same reason. A secr
 which is the admin's command again. A grant that expires refuses the operator's `virsh start` on the former host just as it refuses the intruder. The hole closes only where an orchestrator attaches the disks, with `libvirt_hook = false`.
 
 The source's status does not name the destination, so a former host can also take the place of the destination at the start of a real migration. That migration then fails, and names the host.
+The hook cannot wait until the source knows more: libvirt prepares the destination, which needs the disk, before it tells the source where to connect.

@@ -54,7 +54,7 @@ Each is now closed for a host that has its log:
 
 | The partner did not restore a write | Fix | Test |
 | --- | --- | --- |
-| of a group that it did not rejoin | The map lists the group's holders when it starts to rely on an unchecked store. A non-member runs the comparison of a synchronization without its copying, and then takes itself off the list. The reads, `needs_tombstones` and the group collector wait for that. | `FullReplayLog.*Substitute*` |
+| of a group that it did not rejoin | The map lists the group's holders when it starts to rely on an unchecked store. A non-member runs the comparison of a synchronization without its copying, and then takes itself off the list. The reads, `needs_tombstones`, the group collector and the removal of a running server wait for that. | `FullReplayLog.*Substitute*` |
 | that it held in doubt | The log drops a write only after a later write of data has carried a higher watermark to each of its servers. | `ReplayLogLoss.OverflowKeeps*`, `ReplayLogTest.DropsNoWriteAboveTheWatermark` |
 | in a group with an accepted loss | A listed server may offer. It has held the group since the loss, and so has dropped any older copy ([STALE-17](STALE-17-old-copy-fills-holes.md)). | `FullReplayLog.LosesNoWriteAfterAnAcceptedLoss` |
 | between merged tombstones | While the list is not empty, a sweep covers a disk's gaps only after a sparse trim, which a host with a suspicion never sends. | `FullReplayLog.LosesNoWriteBetween*` |
@@ -77,6 +77,7 @@ Costs, from reading:
 Still assumed, from reading:
 
 - The partner's copy survives. If it is wiped or removed, both copies are destroyed. The host does not know the sectors, so it logs an error and reads the older data, where a logged write gives `EIO`.
+- The write that carries the higher watermark starts a commit. It does not if a backfilling partner has just copied it. The confirmation is then durable only with that server's next commit.
 - No second rollback removes a restored write before the position is recorded, which the restoration starts at once.
 
 ## STALE-25: a killed agent that does not start again

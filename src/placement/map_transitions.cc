@@ -136,7 +136,9 @@ Result<pb::ClusterMap> drain_server(const pb::ClusterMap& map, std::string_view 
 
 uint32_t count_dependent_groups(const pb::ClusterMap& map, ServerId server) {
   return std::ranges::count_if(map.groups(), [&](const pb::Group& group) {
-    return is_holder(group, server) || is_arbiter(group, server);
+    // A server that is down may never offer its writes.
+    return is_holder(group, server) || is_arbiter(group, server) ||
+           (is_uncompared(group, server) && map.servers(server).is_up());
   });
 }
 

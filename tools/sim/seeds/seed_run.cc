@@ -433,6 +433,13 @@ class SeedRun {
     if (snapshots_) {
       snapshots_->check_final_contents();
     }
+    const auto have_offers_ended = [this] {
+      return std::ranges::all_of(cluster_.get_map().groups(), [](const pb::Group& group) {
+        return group.uncompared_servers().empty();
+      });
+    };
+    expect(cluster_.wait_until(have_offers_ended, kReplicationTimeout),
+           "a group of the healed pool kept an uncompared server");
   }
 
   /// Without room for a rebuild in whole groups, a failure may take the reserved space for good.

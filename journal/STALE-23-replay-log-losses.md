@@ -80,6 +80,9 @@ Still assumed, from reading:
 - The write that carries the higher watermark starts a commit. It does not if a backfilling partner has just copied it. The confirmation is then durable only with that server's next commit.
 - No second rollback removes a restored write before the position is recorded, which the restoration starts at once.
 
+The simulator tests in the table fail on the code before this fix. With it and [STALE-27](STALE-27-stored-log-without-a-manager.md)'s, 2,900 seeds passed: 1,500 from 45,000,000, and 700 each from 445,000,000 and 945,000,000.
+So did 5,260 with `FLOWDISK_TEST_TINY_REPLAY_LOG=1`. The last 2,260 of them also required that every list ends. The seeds' final rollback starts from a balanced pool, so only the directed tests make a substitute the partner.
+
 ## STALE-25: a killed agent that does not start again
 
 An independent test found that this fix had moved one case into the fault model: the agent and the servers are killed together, the host runs on without an agent, and then reboots. The log was in memory all that time.

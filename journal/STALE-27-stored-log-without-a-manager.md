@@ -21,6 +21,8 @@ That was a second implementation of the replay, and it missed four cases that th
 The first fix had rejected the present design, because "it needs a new message on every route, and the host must hold its reads until the last batch". That was wrong: an open already
 travels on every route, is repeated until it succeeds, and holds the reads. The batches are two fields of its reply.
 
+Each of the four has a test that fails on that code. `check_write_replay.py` gave stale reads for the first on real processes, and none in four rounds with the present fix.
+
 ## Options
 
 Only the last was built.

@@ -1,7 +1,8 @@
 flowdisk_add_test(simulation flowdisk_sim_seeds flowdisk_sim_qos)
 set_property(DIRECTORY APPEND PROPERTY TEST_INCLUDE_FILES
                                        ${CMAKE_CURRENT_SOURCE_DIR}/resource_locks.cmake)
-set(damage_tests "*MediaError.*:*DelayedErrorOfALastCopy.*:*Replay.*:LostMarker.*:*Torn*Commit.*")
+set(damage_tests
+    "*MediaError.*:*DelayedErrorOfALastCopy.*:*Replay.*:FullReplayLog.*:LostMarker.*:*Torn*Commit.*")
 gtest_discover_tests(
   simulation_test
   TEST_PREFIX simulation.tiny_cache.

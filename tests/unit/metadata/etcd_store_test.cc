@@ -101,6 +101,12 @@ TEST_F(EtcdStoreTest, ReadsRangesOfSeveralPages) {
     ASSERT_EQ(entries[index].value, std::to_string(index));
   }
   EXPECT_EQ(read_range({"disk/", "disk0", 1500}).value().size(), 1500);
+  const Entries keys =
+      read_range({.start_key = "disk/", .end_key = "disk0", .omits_values = true}).value();
+  ASSERT_EQ(keys.size(), kKeyCount);
+  EXPECT_EQ(keys.back().key, entries.back().key);
+  EXPECT_EQ(keys.back().revision, entries.back().revision);
+  EXPECT_EQ(keys.back().value, "");
 }
 
 TEST_F(EtcdStoreTest, RefusesOversizedTransactionWithAKnownOutcome) {

@@ -30,6 +30,7 @@ Of those 9 s, the processes need 1.4 s to start, the median server has read the 
 
 ## The idle pool
 
-An idle agent woke up 34 times a second, for 60 us each, because each of its periodic timers had a phase of its own. They now share one, which the node's name selects: 27 wake-ups.
-The 400 idle agents of `scenarios/local-fleet.toml` took 0.71 cores before and 0.64 and 0.62 after, and the whole pool 1.55 before and 1.50 and 1.54 after. The fall from about 2 cores came from other changes, or from the machine.
+An idle agent wakes up 34 times a second, for 60 us each, because each of its periodic timers has a phase of its own. With one shared phase (commit db7b3454) it was 27 times.
+The 400 idle agents of `scenarios/local-fleet.toml` then took 0.64 and 0.62 cores instead of 0.71, and the whole pool 1.50 and 1.54 instead of 1.55. That was not adopted, because the goal of 2 cores is met without it.
+The builds of the table's last column include it. Its other timing made `SlowTenthOfThePool` fail with `LongPauses`: a server that was paused for half of the time asked for its leave only after 15 s.
 `GOMAXPROCS=2` saved a fifth of an idle etcd's time, and was not adopted: it would limit etcd in a large pool.

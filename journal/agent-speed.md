@@ -120,9 +120,9 @@ Two meters that measure the same lateness are the next thing to merge. Nothing w
 - **"The logic thread's copies bound 1 MiB requests."** With I/O threads it is half idle, and the rate is 2,000 to 2,500 reads/s with every setting.
 - **"Larger batches per thread save wake-ups, and so raise the rate."** They save CPU time. But 256 requests move through the stages in a few batches, so each delay lowers the rate.
 
-## The final comparison
+## The comparison at that time
 
-[docs/performance.md](../docs/performance.md) has it, at 6d768e29; its front-end and other tables are from fe305e0a's predecessor, and its earlier figures are at 3b422945.
+The [record layer](tls-record-layer.md) and a [new roofline](large-requests.md) came later. `docs/performance.md` of 953cf9a1 has the comparison, at 6d768e29; its front-end and other tables are from fe305e0a's predecessor, and its earlier figures are at 3b422945.
 The ratios to Ceph are 1.24 for 8 KiB reads, 3.0 for writes, and 0.43 and 0.64 for 1 MiB. Two costs against 004b6fa are not isolated:
 
 - An 8 KiB write takes the servers 67 us against 40, and the agents 48 against 35. The new threshold explains 7 of the agents' 13. Store format 2 became the default meanwhile.

@@ -81,7 +81,9 @@ Still assumed, from reading:
 - No second rollback removes a restored write before the position is recorded, which the restoration starts at once.
 
 The simulator tests in the table fail on the code before this fix. With it and [STALE-27](STALE-27-stored-log-without-a-manager.md)'s, 2,900 seeds passed: 1,500 from 45,000,000, and 700 each from 445,000,000 and 945,000,000.
-So did 5,260 with `FLOWDISK_TEST_TINY_REPLAY_LOG=1`. The last 2,260 of them also required that every list ends. The seeds' final rollback starts from a balanced pool, so only the directed tests make a substitute the partner.
+So did 5,260 with `FLOWDISK_TEST_TINY_REPLAY_LOG=1`. The last 2,260 of them also required that every list ends.
+The seeds' final rollback starts from a balanced pool. In ced6cebd, it follows every seed, during an outage of etcd and with a substitute as the partner where there is one.
+With the tiny log, all 2,600 such seeds passed: 500 from 47,000,000, 900 from 847,000,000, 700 from 1,047,000,000 and 500 from 1,847,000,000. Without the non-member's offer, 7 of the first 200 failed.
 
 ## STALE-25: a killed agent that does not start again
 

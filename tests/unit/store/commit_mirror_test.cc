@@ -211,6 +211,22 @@ TEST_F(CommitMirrorTest, AMirroredCommitOfAnotherProcessStopsTheStore) {
   EXPECT_EQ(failures.front().code, ErrorCode::kConflict);
 }
 
+// Only the mirror of the last commit has reached the device, so nobody was told of that commit.
+TEST_F(CommitMirrorTest, AMirrorThatBecomesReadableIsNoCommitOfAnotherProcess) {
+  write_last_commit();
+  revert_sectors(commit_);
+  device.set_unreadable(mirror_.offset + kPageBytes);
+  defers_writes = true;
+  ASSERT_TRUE(reopen());
+  device.set_unreadable(mirror_.offset + kPageBytes, false);
+  store->allow_writes();
+  simulation.run_for(1s);
+  ASSERT_TRUE(failures.empty()) << failures.front().message;
+  EXPECT_TRUE(has_data(kBlock, kOldTag));
+  ASSERT_TRUE(reopen());
+  EXPECT_TRUE(has_data(kBlock, kOldTag));
+}
+
 TEST_F(CommitMirrorTest, OutOfLineBlocksAreRestored) {
   // A full store writes out of line, into the pages that overwrites have freed.
   uint64_t block_count = 0;

@@ -130,6 +130,30 @@ fleet_start.Cluster.control = control_nodes
 fleet_start.main()
 ```
 
+## Is an agent's earlier use of I/O threads a regression?
+
+No. One build alternated between the thresholds before and since commit 785b3ca0, in runs of 56 s on one machine, whose hypervisor became busy during the fourth.
+
+| Threshold | Windows met, % | Utilization, % | Stolen, s | Agents' loops; their other threads, cores | Runs of misses with an event |
+| --- | --- | --- | --- | --- | --- |
+| 97%, and transfers of 120 us | **96.6**, 100, **48.1** | 92.4, 97.2, 82.2 | 8, 95, 340 | 12.7 to 13.2; 0.4 | 85 of 85, 15 of 15, **71 of 73** |
+| 50% | 100, **12.6**, **52.4** | 96.7, 24.4, 83.5 | 15, 802, 521 | 13.2; 0.5 | 44 of 44, 40 of 40, 73 of 73 |
+
+The cores are those of the first three runs' storms. In the run with 95 s, the hypervisor took at most 2% during the workload. The run with 802 s broke P3 too, with a stall of 19 s.
+
+- **The machine is the limit.** The storm takes 27 to 28 of its 32 cores: 13.5 for the agents, 9.5 for the servers, 2.9 for the generator, 0.7 for etcd and 0.6 for the coordinators.
+  In the run with 96.6%, the servers needed a tenth more CPU time than in the next two for less work, without stolen time. In the last three the hypervisor took 20 to 50% for long periods.
+- **The misses without an event were not traced.** They lasted for 7 and 11 windows, at the end of the run, on a redirected closed loop and on a paced disk. An agent does not count the time for which a descheduled client leaves its queue empty, and the checker does.
+
+## Other faults
+
+One run each, with under 4 s of stolen time.
+
+| Fault | Result |
+| --- | --- |
+| All 400 hosts lose one network. | Every window outside the exemption was met. Reserved disks stalled for 0.49 s, and a backup for **3.7 s**; before the fault, an unreserved disk had waited for 4.7 s in the storm. |
+| Hosts 0 to 39, which have all reserved disks, use six coordinators for 22 s. | **99.16%** of the windows were met, at 94.6% utilization. Reserved disks stalled for 0.72 s. One of 44 runs of misses had no event. It was not profiled. |
+
 ## Wrong guesses
 
 - "The machine is out of CPU time." A fifth of it was idle in the run that met 17%. `/proc/stat` hid that, because it counts a wait in io_uring as iowait.

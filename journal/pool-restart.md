@@ -22,15 +22,17 @@ After a kill of all processes of `scenarios/large-pool.toml`, I/O resumed after 
 | proposals to evict a running server in the restart | 18, 3 | 0, 0, 0 |
 
 Of those 9 s, the processes need 1.4 s to start, the median server has read the map at 3 s and has joined at 6.5 s, and the last has joined at 7.5 to 9.8 s.
+In a later profile, the handshakes between the nodes took 36% of the CPU time, the etcd clients 10% and etcd 8%.
 
 ## What failed
 
 - The second change by itself made the restart slower on the busy machine, 55 s against 30 s. Its first form also kept the requests that still waited for a connection, so the third cause piled up 1,300 of them. Only a transfer with a socket of its own continues now.
+- The 192 servers still open about 3,000 connections to etcd on the busy machine, because each has six kinds of request in flight and retries each at the next member. A timeout of 2 s until a process's first fast response (commit c20302dc) did not lower that count, and was not adopted.
 - The first wrong guess was the join's repeated read of all position records. It is about 120 reads per second.
 
 ## The idle pool
 
 An idle agent wakes up 34 times a second, for 60 us each, because each of its periodic timers has a phase of its own. With one shared phase (commit db7b3454) it was 27 times.
 The 400 idle agents of `scenarios/local-fleet.toml` then took 0.64 and 0.62 cores instead of 0.71, and the whole pool 1.50 and 1.54 instead of 1.55. That was not adopted, because the goal of 2 cores is met without it.
-The builds of the table's last column include it. Its other timing made `SlowTenthOfThePool` fail with `LongPauses`: a server that was paused for half of the time asked for its leave only after 15 s.
+The builds of the table's last column include it. Its other timing made `SlowTenthOfThePool` fail with `LongPauses`: a server that was paused for half of the time asked for its leave only after 15 s ([QOS-50](QOS-50-irregular-pauses.md)).
 `GOMAXPROCS=2` saved a fifth of an idle etcd's time, and was not adopted: it would limit etcd in a large pool.

@@ -44,3 +44,12 @@ In the last row, the slowest request of each 3 s took 92 to 246 ms before. It no
 
 - "Pauses alone cause the misses." With idle coordinators, even 65% of stolen time in pauses of up to 150 ms missed no window. The starved coordinator must be saturated, as one is that needs half of a core and loses half of its time.
 - "At most half can be above the median, so the rule limits itself." The moved load made the next coordinator slow, until half of them were out and the rest overloaded. That was far worse than no rule.
+
+## A paced disk behind a saturated coordinator
+
+An earlier measurement on a busy machine had its p99 at 105 to 149 ms, against 25 to 44 ms at 88abd4d. `scenarios/cpu/redirected-third.toml` ran on an idle one, in alternation, and met every window each time.
+
+| | The paced disk's p99, ms | Backups, units/s |
+| --- | --- | --- |
+| 88abd4d | 4.2, 4.0, 3.6 | 57,100, 57,000, 58,900 |
+| today | 3.7, 4.2, 4.5 | 76,600, 73,100, 76,600 |

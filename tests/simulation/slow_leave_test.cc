@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "placement/voluntary_eviction.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
@@ -183,23 +184,18 @@ struct SlowMachines {
   uint32_t queue_depth;
 };
 
-class SlowTenthOfThePool : public testing::TestWithParam<SlowMachines> {};
+constexpr SlowMachines kLongPauses{"LongPauses", {.speed = 1}, 0.5, {100ms, 400ms}, 8};
 
-INSTANTIATE_TEST_SUITE_P(
-    , SlowTenthOfThePool,
-    testing::Values(SlowMachines{"LongPauses", {.speed = 1}, 0.5, {100ms, 400ms}, 8},
-                    SlowMachines{"SaturatedLoops", {.speed = 0.022}, 0.6, {10ms, 40ms}, 16}),
-    [](const auto& info) { return info.param.name; });
-
-// The reservations take 85% of the capacity, in which a slow machine counts with its running time.
-TEST_P(SlowTenthOfThePool, MissesNoWindowAfterTenSeconds) {
+/// Expects that exactly the two slow servers go on leave, and returns the violations. The
+/// reservations take 85% of the capacity, in which a slow machine counts with its running time.
+std::vector<std::string> run_with_slow_machines(const SlowMachines& machines, uint64_t seed) {
   constexpr uint32_t kServerCount = 20;
   constexpr double kServerUnits = 1000;
   constexpr double kWriteShare = 0.5;
   const std::array<ServerId, 2> slow_servers{0, 7};
-  const SlowMachines& machines = GetParam();
   SimCluster cluster(
-      {.server_count = kServerCount,
+      {.seed = seed,
+       .server_count = kServerCount,
        .host_count = 4,
        .layout = {.group_count = 16 * kServerCount},
        .server = {.device_model = DeviceModelConfig{.units_per_second = kServerUnits}}});
@@ -233,7 +229,23 @@ TEST_P(SlowTenthOfThePool, MissesNoWindowAfterTenSeconds) {
               std::ranges::count(slow_servers, server) > 0)
         << server;
   }
-  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  return cluster.finish_and_list_violations();
+}
+
+class SlowTenthOfThePool : public testing::TestWithParam<SlowMachines> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    , SlowTenthOfThePool,
+    testing::Values(kLongPauses,
+                    SlowMachines{"SaturatedLoops", {.speed = 0.022}, 0.6, {10ms, 40ms}, 16}),
+    [](const auto& info) { return info.param.name; });
+
+TEST_P(SlowTenthOfThePool, MissesNoWindowAfterTenSeconds) {
+  EXPECT_THAT(run_with_slow_machines(GetParam(), 1), IsEmpty());
+}
+
+TEST(SlowLeave, FollowsIrregularPausesInTime) {
+  expect_unless_open_bug("QOS-50", run_with_slow_machines(kLongPauses, 18), IsEmpty());
 }
 
 }  // namespace

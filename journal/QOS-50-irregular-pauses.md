@@ -1,0 +1,14 @@
+# QOS-50: a late leave after irregular pauses
+
+- **Symptom:** `SlowTenthOfThePool` with `LongPauses` failed after a change of the agents' timers: one server asked for its leave after 15 s, and windows fell to 90%. Without that change it misses windows at seeds 2 and 18 of 24, down to 99.2%.
+- **Cause:** A server judges its pauses over the last second, and loses its evidence as fast as it gains it. With random pauses of 100 to 400 ms, many seconds have too few of them. In others the server catches up, and does over 1.25 times its peers' work, which counts as an excuse for late timers.
+- **Tried:** No such excuse for a process that runs for under a quarter of the time (commit 3cf3c5a6). The time until both servers are on leave, at 32 seeds:
+
+  | | Median, s | Over 8 s | Longest, s |
+  | --- | --- | --- | --- |
+  | as it is | 5.6 | 7 | 11.75 |
+  | without the excuse | 4.75 | 3 | 11 |
+
+  It was not adopted. It leaves the tail, and lets a hot server leave, which `SpeedComparison` forbids on purpose.
+- **Not tried:** Averaging the pauses over 3 s. One long pause would then have to be told from several.
+- **Test:** `SlowLeave.FollowsIrregularPausesInTime`, an expected failure.

@@ -251,7 +251,7 @@ def main(_is_control: bool) -> tuple[bool, str]:
     forced = dict(pair.split("=") for pair in get_option("--force", "").split(",") if pair)
     if unknown := [pair for pair in forced.items() if pair[1] not in CHOICES.get(pair[0], [])]:
         raise SetupError(f"--force {unknown}: expected choices of {CHOICES}")
-    server_count, size = get_option("--servers", 3), "512M" if "--overflow" in sys.argv else "32M"
+    server_count, size = get_option("--servers", 3), "1G" if "--overflow" in sys.argv else "32M"
     with LocalPool(servers=server_count, server_iops=0, server_size=size, hosts=3) as pool:
         test = ReplayTest(pool, seed)
         for index in range(round_count):

@@ -215,7 +215,7 @@ class FaultInjector:
             self.pool.start_node(name)
             for _ in range(10):
                 result = self.pool.run_command("server", "add", name)
-                if result.returncode == 0 or "already" in result.stderr:
+                if result.returncode == 0 or "in use" in result.stderr:
                     break
             else:
                 raise RuntimeError(f"server add {name}: {result.stderr}")

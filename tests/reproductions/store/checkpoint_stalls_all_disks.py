@@ -7,6 +7,8 @@ servers run only maintenance until it ends. The script measures the reads of a s
 The devices are fast during the set-up only. The stall grows with the ratio of size to speed.
 
 --control fills the stores to 60%. With --writes, the light disk writes before each read.
+Format 2 charges no metadata, so those stores are only 70% full there. --full fills them to 97%, and
+overwrites every sector.
 """
 
 import re
@@ -45,7 +47,9 @@ def main(is_control):
         capacity_bytes = wait_until(
             lambda: pool.get_json("server", "list")[0]["capacity_bytes"], "the first report"
         )
-        disk_mib = int(capacity_bytes * (0.6 if is_control else 0.87) / METADATA_FACTOR) // MIB
+        is_full = "--full" in sys.argv[1:]
+        data_share = 0.97 if is_full else (0.6 if is_control else 0.87) / METADATA_FACTOR
+        disk_mib = int(capacity_bytes * data_share) // MIB
         light_uri = pool.create_attached_disk("light", "1M")
         start_fio(pool, light_uri, "--rw=write", "--bs=1M").wait()
         uri = pool.create_attached_disk("busy", f"{disk_mib}M")
@@ -54,7 +58,8 @@ def main(is_control):
         pool.run("disk", "detach", "busy", "--force")
         uri = pool.attach_disk("busy")
         overwrites = ("--rw=randwrite", "--bs=512")
-        start_fio(pool, uri, *overwrites, "--iodepth=128", "--io_size=55%").wait()
+        io_size = "100%" if is_full else "55%"
+        start_fio(pool, uri, *overwrites, "--iodepth=128", f"--io_size={io_size}").wait()
 
         set_device_iops(pool, DEVICE_IOPS)
         start_fio(pool, uri, *overwrites, "--iodepth=4", "--randrepeat=0")

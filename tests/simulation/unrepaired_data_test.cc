@@ -199,5 +199,21 @@ TEST(Scrub, KeepsItsPeriodUnderLoad) {
   EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body["corrupt_extents"], 2);
 }
 
+// One read at a time would take 20 s for the 512 fragments.
+TEST(Scrub, KeepsItsPeriodWithMoreReadsThanTheirLatencyAllowsInTurn) {
+  constexpr uint64_t kDiskBytes = 32 * kMiB;
+  ClusterOptions options{.server_count = 3, .layout = {.group_count = 1}};
+  options.server.device_model = DeviceModelConfig{.read_latency = 40ms};
+  options.server.scrub_period = 8s;
+  SimCluster cluster(options);
+  ASSERT_TRUE(cluster.add_disk({.size_bytes = kDiskBytes}).write_range({0, kDiskBytes}));
+  cluster.run_for(5s);
+  for (uint64_t offset = 0; offset < kDiskBytes; offset += kDiskBytes / 4) {
+    corrupt_range(cluster, 0, {offset, kSectorBytes});
+  }
+  cluster.run_for(options.server.scrub_period + 2s);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body["corrupt_extents"], 4);
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

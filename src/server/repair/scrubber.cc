@@ -16,6 +16,8 @@ constexpr int kMaxSkipCount = 1024;
 constexpr double kSlackShare = 0.1;
 /// Beyond this share of the period, a delay raises the scrub to the rank of a planned move.
 constexpr double kMaxRoutineDelayShare = 0.02;
+/// Of a late scrub. With one, a full drive of 8 KiB extents needs a latency under 1 ms.
+constexpr int kMaxPendingReadCount = 8;
 
 Duration scale_duration(Duration duration, double share) {
   return from_seconds(to_seconds(duration) * share);
@@ -100,21 +102,32 @@ void Scrubber::scrub_extent(const Extent& extent, const RangePin& pin) {
   const Time next_time = std::min(context_.loop.now() + kMaxStepInterval,
                                   std::max(due_time_, context_.loop.now() - period_) +
                                       scale_duration(period_, (1 - kSlackShare) * fraction));
-  auto read = [this, extent, pin](Callback<void(Result<Buffer>)> on_done) {
-    context_.store.read(group_, extent.disk, extent.range, std::move(on_done));
+  auto read = [this, group = group_, extent, pin](Callback<void(Result<Buffer>)> on_done) {
+    context_.store.read(group, extent.disk, extent.range, std::move(on_done));
   };
-  auto on_read = [this, extent, next_time](const Result<Buffer>& data) {
+  auto on_read = [this, group = group_, extent](const Result<Buffer>& data) {
     scrubbed_bytes_ += extent.range.length;
     if (!data) {
-      repairs_.add_range(group_, extent.disk, extent.range);
+      repairs_.add_range(group, extent.disk, extent.range);
     }
-    due_time_ = next_time;
-    step_timer_.start_at(due_time_);
+    --pending_read_count_;
+    schedule_step_if_allowed();
   };
+  ++pending_read_count_;
+  next_due_time_ = next_time;
   context_.device.submit(
       {.job_class = get_job_class(),
        .units = count_device_units(Operation::kRead, extent.range.length)},
       std::make_unique<CallbackJob<Result<Buffer>>>(lifetime_.get_token(), read, on_read));
+  schedule_step_if_allowed();
+}
+
+void Scrubber::schedule_step_if_allowed() {
+  const int max_count = get_job_class() == JobClass::kScrub ? 1 : kMaxPendingReadCount;
+  if (next_due_time_ && pending_read_count_ < max_count) {
+    due_time_ = *std::exchange(next_due_time_, std::nullopt);
+    step_timer_.start_at(due_time_);
+  }
 }
 
 }  // namespace flowdisk

@@ -20,6 +20,7 @@ class Scrubber {
   void find_next_extent(int skip_count, std::optional<RangePin> pin);
   /// Advances the position past one extent, or to the end of `pin`. Omits a tombstone.
   std::optional<Extent> take_next_extent(const RangePin& pin);
+  void schedule_step_if_allowed();
   void scrub_extent(const Extent& extent, const RangePin& pin);
   JobClass get_job_class() const;
   Duration get_delay() const { return context_.loop.now() - due_time_; }
@@ -33,6 +34,9 @@ class Scrubber {
   uint64_t scrubbed_bytes_ = 0;
   /// When the next step should start.
   Time due_time_ = context_.loop.now();
+  /// Set while the next step waits for a read to end.
+  std::optional<Time> next_due_time_;
+  int pending_read_count_ = 0;
   Timer step_timer_{context_.loop, [this] { find_next_extent(0, std::nullopt); }};
   Timer log_timer_{context_.loop, [this] { renew_log(); }};
   Lifetime lifetime_;

@@ -35,8 +35,6 @@ struct DiskRequest {
   uint8_t flags = 0;
   /// For a write.
   Buffer data;
-  /// For a read of at most `kMaxFragmentBytes`. See `Fragment::ignored_sectors`.
-  SectorMask ignored_sectors;
   /// The request has waited for the disk's limit or bandwidth cap.
   bool was_limited = false;
   /// Its wait for overlapping requests, during which it keeps its turn.

@@ -31,7 +31,6 @@ uint32_t SplitRequest::take_fragment(Fragment& fragment) {
     fragment.data = request_.data.slice(sent_bytes_, length);
   } else if (request_.operation == Operation::kRead) {
     reply_.data.push_back(get_zero_buffer(length));
-    fragment.ignored_sectors = request_.ignored_sectors >> (sent_bytes_ / kSectorBytes);
     fragment.schedule.on_stalled = request_.on_stalled ? &request_.on_stalled : nullptr;
   }
   sent_bytes_ += length;

@@ -30,8 +30,6 @@ class SplitRequest : public boost::intrusive::list_base_hook<> {
            later.operation == Operation::kWrite;
   }
   bool must_precede(const SplitRequest& later) const { return must_precede(later.request_); }
-  /// Returns true for a read that overlaps a write in flight.
-  bool follows_write() const { return request_.ignored_sectors.any(); }
   bool is_large() const { return is_large_request(request_); }
   /// A zero or block status counts as one unit of bytes, here and in `get_sent_bytes`.
   uint64_t get_length() const { return has_data() ? request_.range.length : kUnitBytes; }

@@ -81,9 +81,7 @@ void share_run_payloads(std::span<LoggedRequest> requests) {
       const uint64_t offset = range.offset - accesses[later_index].range.offset;
       overlay.add_source(range, requests[later_index].payload.span().subspan(offset));
     }
-    if (Buffer& payload = requests[index].payload; overlay.get_sectors().any()) {
-      payload = overlay.fill_remaining_sectors({&payload, 1});
-    }
+    requests[index].payload = overlay.fill_remaining_sectors(requests[index].payload);
   }
 }
 

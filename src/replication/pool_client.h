@@ -11,7 +11,6 @@
 
 #include "base/buffer.h"
 #include "base/layers.h"
-#include "base/sector_mask.h"
 #include "placement/cluster_map.h"
 #include "placement/striping.h"
 #include "protocol/client.pb.h"
@@ -74,8 +73,6 @@ struct Fragment {
   Striping::Location location;
   /// For a write.
   Buffer data;
-  /// For a read: the caller discards these, so the result waits for no write to them.
-  SectorMask ignored_sectors;
   FragmentSchedule schedule;
   uint16_t weight = 1;
   /// The `IoRequest::flags` that concern scheduling.
@@ -230,8 +227,6 @@ struct ServerState {
   Duration transit_time{};
   Duration transit_delay{};
   Duration common_delay{};
-  /// The mean time in the server of this host's recent due writes, from their deadlines.
-  Duration write_residence{};
   DueTotals due_totals;
   /// From `pb::ServerNotice`. A server of version 0.1.0 sends no delay.
   std::optional<Duration> queue_delay;

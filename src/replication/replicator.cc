@@ -449,8 +449,7 @@ void Replicator::retry_transfers() {
 void Replicator::complete_read(TransferHandle transfer, Buffer data) {
   // The data may be that of a write with one copy, which a failure could still undo.
   if (!transfer->fragment.is_probe &&
-      has_overlapping_write(transfer->fragment.location, next_sequence_,
-                            transfer->fragment.ignored_sectors) &&
+      has_overlapping_write(transfer->fragment.location, next_sequence_) &&
       is_enforced(SafetyRule::kHoldReads)) {
     transfer->sequence = next_sequence_ - 1;
     transfer->payload.data = std::move(data);
@@ -480,8 +479,7 @@ void Replicator::complete_write(TransferHandle transfer) {
   for (auto next = held_reads_.begin(); next != held_reads_.end();) {
     const auto read = next++;
     if (read->fragment.location.group == group &&
-        !has_overlapping_write(read->fragment.location, read->sequence,
-                               read->fragment.ignored_sectors)) {
+        !has_overlapping_write(read->fragment.location, read->sequence)) {
       completed.splice(completed.end(), held_reads_, read);
     }
   }
@@ -591,15 +589,11 @@ void Replicator::record_completed_zero(const Transfer& zero) {
   }
 }
 
-bool Replicator::has_overlapping_write(const Striping::Location& location, uint64_t max_sequence,
-                                       const SectorMask& ignored_sectors) const {
+bool Replicator::has_overlapping_write(const Striping::Location& location,
+                                       uint64_t max_sequence) const {
   return group_write_counts_[location.group] > 0 &&
          std::ranges::any_of(writes_, [&](const Transfer& write) {
-           return write.sequence <= max_sequence && overlaps(write.fragment.location, location) &&
-                  (ignored_sectors.none() ||
-                   (compute_overlap_mask(location.range, write.fragment.location.range) &
-                    ~ignored_sectors)
-                       .any());
+           return write.sequence <= max_sequence && overlaps(write.fragment.location, location);
          });
 }
 

@@ -131,9 +131,7 @@ class Replicator {
   uint64_t start_query(const Fragment& query);
   void complete_query(TransferHandle transfer, bool is_partial, const Buffer& data);
   void record_completed_zero(const Transfer& zero);
-  /// See `Fragment::ignored_sectors`.
-  bool has_overlapping_write(const Striping::Location& location, uint64_t max_sequence,
-                             const SectorMask& ignored_sectors = {}) const;
+  bool has_overlapping_write(const Striping::Location& location, uint64_t max_sequence) const;
   bool can_omit_tombstone(const Striping::Location& location) const;
   RangeState get_pending_state(const Transfer& write) const;
   AllocationMap& get_queried_map(const Fragment& query) const;

@@ -21,8 +21,7 @@ frontend::Access read_access(RepetitionPlan::Position position, DescriptorChain&
 
 }  // namespace
 
-void RepetitionPlan::add_requests(std::span<const Position> requests, uint64_t disk_bytes,
-                                  bool includes_passed_reads) {
+void RepetitionPlan::add_requests(std::span<const Position> requests, uint64_t disk_bytes) {
   std::vector<frontend::Access> accesses;
   // No agent has started more.
   requests = requests.first(std::min(requests.size(), frontend::kMaxConnectionRequestCount));
@@ -31,15 +30,11 @@ void RepetitionPlan::add_requests(std::span<const Position> requests, uint64_t d
     accesses.push_back(read_access(position, chain, disk_bytes));
   }
   const std::set planned(requests.begin(), requests.end());
-  const auto later_writes = frontend::find_later_writes(accesses, includes_passed_reads);
+  const auto later_writes = frontend::find_later_writes(accesses);
   for (size_t index = 0; index < later_writes.size(); ++index) {
     std::vector<Source> sources;
     for (const auto& [later_index, range] : later_writes[index]) {
-      if (accesses[index].is_run_read()) {
-        passed_reads_[requests[index]].writes.push_back(requests[later_index]);
-      } else {
-        sources.push_back({requests[later_index], range});
-      }
+      sources.push_back({requests[later_index], range});
     }
     if (!sources.empty()) {
       // An earlier plan may reach beyond `requests`.
@@ -64,7 +59,7 @@ void RepetitionPlan::replace_data(Position position, ByteRange range, std::span<
     // The guest can have changed either request.
     DescriptorChain chain;
     if (const frontend::Access write = read_access(source.position, chain, disk_bytes);
-        write.is_run_write() && contains_source(write.range) && contains_source(range)) {
+        write.can_join_run() && contains_source(write.range) && contains_source(range)) {
       chain.readable.skip_bytes(source.range.offset - write.range.offset);
       chain.readable.read_bytes(
           data.subspan(source.range.offset - range.offset, source.range.length));
@@ -72,39 +67,11 @@ void RepetitionPlan::replace_data(Position position, ByteRange range, std::span<
   }
 }
 
-bool RepetitionPlan::postpone_read(Position position) {
-  const auto read = passed_reads_.find(position);
-  if (read == passed_reads_.end()) {
-    return false;
-  }
-  return read->second.is_postponed = true;
-}
-
-std::vector<RepetitionPlan::Position> RepetitionPlan::record_admission(Position position) {
-  std::vector<Position> released_reads;
-  for (auto& [read_position, read] : passed_reads_) {
-    std::erase(read.writes, position);
-    if (read.writes.empty() && read.is_postponed) {
-      released_reads.push_back(read_position);
-    }
-  }
-  std::erase_if(passed_reads_, [](const auto& entry) { return entry.second.writes.empty(); });
-  return released_reads;
-}
-
-void RepetitionPlan::return_reads() {
-  for (auto& [position, read] : passed_reads_) {
-    read.is_postponed = false;
-  }
-}
-
 void RepetitionPlan::remove_queue(const Virtqueue& queue) {
   for (auto& [position, sources] : sources_) {
     std::erase_if(sources, [&](const Source& source) { return source.position.queue == &queue; });
   }
-  const auto is_in_queue = [&](const auto& entry) { return entry.first.queue == &queue; };
-  std::erase_if(sources_, is_in_queue);
-  std::erase_if(passed_reads_, is_in_queue);
+  std::erase_if(sources_, [&](const auto& entry) { return entry.first.queue == &queue; });
 }
 
 }  // namespace flowdisk::vhost

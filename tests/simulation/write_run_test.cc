@@ -1,4 +1,4 @@
-// Overlapping requests that execute together (frontend/write_run.h).
+// Overlapping writes that execute together (frontend/write_run.h).
 #include "frontend/write_run.h"
 
 #include "check/limits.h"
@@ -109,7 +109,7 @@ TEST_P(WriteRun, TakesOneRoundTripAndIsAnsweredInOrder) {
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
 }
 
-TEST_P(WriteRun, OfReadsAndPartialOverlapsKeepsTheArrivalOrderAndWaitsForNoCommitInTurn) {
+TEST_P(WriteRun, OfPartialOverlapsKeepsTheArrivalOrderAndWaitsForOneCommit) {
   constexpr uint64_t kSectorCount = 24;
   add_disk({.reservation = 2000});
   ASSERT_TRUE(disk->write_range({0, kSectorCount * kSectorBytes}));
@@ -124,7 +124,7 @@ TEST_P(WriteRun, OfReadsAndPartialOverlapsKeepsTheArrivalOrderAndWaitsForNoCommi
     const uint64_t first = random.generate_below(16);
     const uint64_t length = random.generate_between(1, 8);
     const ByteRange range{first * kSectorBytes, length * kSectorBytes};
-    const bool is_write = random.generate_bool(0.5);
+    const bool is_write = count < 48;
     const auto index = static_cast<uint32_t>(record.requests.size());
     if (is_write) {
       std::ranges::fill(std::span(values).subspan(first, length), index + 1);
@@ -149,25 +149,6 @@ TEST_P(WriteRun, OfReadsAndPartialOverlapsKeepsTheArrivalOrderAndWaitsForNoCommi
   }
   write_filter = nullptr;
   EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
-}
-
-TEST_P(WriteRun, ReturnsNoDataOfAWriteThatFails) {
-  add_disk({});
-  filter_writes([](const IoRequest& write) {
-    return write.offset == kBlock.offset ? kDropFrame : kDeliverFrame;
-  });
-  DiskClient& source = disk->get_client();
-  const check::SectorValue failed_value = submit_write();
-  source.submit_request(kRead, kBlock);
-  cluster.run_for(100ms);
-  source.mark_deposed();
-  const std::string path = start_migration(cluster, disk->get_name(), 1);
-  disk->connect_client("host-1", path);
-  ASSERT_TRUE(disk->write_range({kBlock.end(), kBlock.length}));
-  write_filter = nullptr;
-  ASSERT_TRUE(cluster.wait_until([&] { return source.is_idle(); }));
-  ASSERT_EQ(disk->get_record().observations.size(), 1);
-  EXPECT_NE(disk->get_record().observations.front().value, failed_value);
 }
 
 TEST_P(WriteRun, HeldRepliesPassTheLimit) {

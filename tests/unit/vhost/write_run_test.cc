@@ -1,4 +1,4 @@
-// Overlapping requests that execute together (frontend/write_run.h).
+// Overlapping writes that execute together (frontend/write_run.h).
 #include "export_fixture.h"
 #include "vhost/device.h"
 
@@ -40,7 +40,7 @@ class WriteRuns : public ExportFixture {
   }
 };
 
-TEST_F(WriteRuns, EndAtAReadWithoutDataALargeWriteAndAnotherQueue) {
+TEST_F(WriteRuns, EndAtAReadALargeWriteAndAnotherQueue) {
   submit_write(1);
   submit_write(2, {0, 1024});
   guest.submit_read(3, {0, 512});
@@ -49,8 +49,7 @@ TEST_F(WriteRuns, EndAtAReadWithoutDataALargeWriteAndAnotherQueue) {
   submit_write(6, {0, kMaxFragmentBytes + 512});
   submit_write(7, {0, 1024});
   submit_write(8, {0, 1024}, 1);
-  for (const std::vector<int>& values :
-       {std::vector{1, 2, 0}, {2, 0}, {0}, {4, 5}, {5}, {6}, {7}, {8}}) {
+  for (const std::vector<int>& values : {std::vector{1, 2}, {2}, {0}, {4, 5}, {5}, {6}, {7}, {8}}) {
     ASSERT_EQ(list_values(), values);
     get_backend().complete_request();
   }
@@ -65,31 +64,6 @@ TEST_F(WriteRuns, AreRepeatedWithTheLastDataOfEachSector) {
   const ByteSpan data = get_backend().requests.front().data.span();
   EXPECT_THAT((std::array{data[511], data[512], data[1024], data[1536]}),
               ElementsAre(std::byte{1}, std::byte{2}, std::byte{3}, std::byte{1}));
-}
-
-TEST_F(WriteRuns, RepeatAPassedReadAfterTheLaterWrite) {
-  submit_write(1);
-  guest.submit_read(2, {0, 512});
-  submit_write(3);
-  const frontend::Request& read = get_backend().requests.back();
-  read.client->record_read_data(read);
-  ASSERT_THAT(list_values(), ElementsAre(1, 0, 3));
-  restart_agent();
-  EXPECT_THAT(take_values(), ElementsAre(3, 3, 0));
-}
-
-// Its ring does not tell the destination that the read had its data.
-TEST_F(WriteRuns, RepeatAPassedReadAfterTheLaterWriteAfterAMigration) {
-  submit_write(1);
-  guest.submit_read(2, {0, 512});
-  submit_write(3);
-  guest.front_end.stop_queues();
-  simulation.run_for(kStopTimeout + 1ms);
-  ASSERT_TRUE(guest.front_end.are_queues_stopped());
-  lose_inflight_region();
-  restart_agent();
-  EXPECT_THAT(take_values(), ElementsAre(3, 3, 0));
-  EXPECT_THAT(guest.statuses, ElementsAre(Pair(1, 0), Pair(3, 0), Pair(2, 0)));
 }
 
 TEST_F(WriteRuns, AreRepeatedWithTheirLastData) {

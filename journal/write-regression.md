@@ -53,6 +53,7 @@ Prefetching a leaf's contexts, a hash table of fences, cheaper appends in the ru
 
 The longest round grew. The first guess was a scan of all partitions at the freeze, but without it the round took 14.4 ms against 16.2. The likely cause is a rehash of the memtable's table, whose slots grew from 32 to 96 bytes.
 A new memtable reserves as many as the previous one had, so that happens only when the number of written partitions doubles.
+Of the runs in [store-index.md](../docs/store-index.md#measurements), the one with 12,000 disks rose from 14 to 20 ms, and those with 1 and 10 million extents did not.
 
 ### The storage threads
 
@@ -74,7 +75,8 @@ The benchmark's stores of 2 GiB flush four times as often as a real one, but a r
 ### Many layers
 
 The memtable was searched once for each layer, through a B-tree and a pointer. One scan of the leaves' array now skips those whose mask lacks the block. That left 22% more CPU time than without snapshots (822 against 673).
-A third of it was the binary search of a partition's 100 layers, which the ids at its two ends now bound. [snapshots.md](../docs/snapshots.md) has the result.
+A third of it was the binary search of a partition's 100 layers, which the ids at its two ends now bound. On an idle machine, a read then took 24.3 us (24.0-30.2) against 21.9 (20.7-22.0), at the same rate. On two busy cores the profile still showed 21% more.
+Writes reached 25,100, 40,300 and 42,400 a second against 44,200 (43,300-46,200). The first of those runs was not examined.
 A search from the top layer down was not built: in this benchmark, the visible version is on average about half-way down.
 
 ## Tried without gain
@@ -90,6 +92,9 @@ With the new timing, one seed of `CrashModelTest` failed in format 1. Replay con
 So a replay ended a retained version that the running store had kept. No read differs, since a tombstone never falls back to it. Replay now leaves tombstones to the watermark (`AReplayRetainsTheSameDataBeneathTwoTombstones`).
 
 ## What remains
+
+[performance.md](../docs/performance.md#one-server-against-400-hosts) has the result at ffd1766a: 1.60 times 004b6fa for reads, and 1.14 for the mix, whose writes probably use up most of what its reads gain.
+At the target's rate, the p99 is 9.7 ms (8.1-20.6) against 6.8 (4.2-10.9). That was not traced; it was as high with the storage threads from 80%.
 
 Shares of the logic thread of a saturated server, for 8 KiB reads of 400 hosts on an idle Zen 3 machine, after the first five changes:
 

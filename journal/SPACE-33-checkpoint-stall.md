@@ -31,5 +31,12 @@
 ## Format 2
 
 Its checkpoint writes only the memtables, so it is never deferred. With the [index charged at the allocation](index-space-at-allocation.md), `AtCapacity/SlowCheckpointStallTest` holds in that format.
-The bug stays open: on processes, the script held without `--writes`, and failed with it while other work exhausted the machine's memory.
-A second run with `--writes`, to read the wait, had none. So the failure may not be the store's, but nothing shows that.
+On processes, the script first held without `--writes`, and failed with it while other work exhausted the machine's memory.
+A second run with `--writes`, to read the wait, had none. That failure did not return on a machine with free memory, at a load average of 50 to 90:
+
+| Options | Stores | Runs | Longest wait of the light disk |
+| --- | --- | --- | --- |
+| `--writes` | 70% full, because the script still counted format 1's metadata | 3 | 0.1 s |
+| `--writes --full` | 97% full, and every sector an extent | 1 | 0.1 s, while maintenance took 82% of the devices' load |
+
+So the bug is now listed for format 1 only, and both cases must pass. `--full` is no case, because its set-up took 13 minutes.

@@ -77,6 +77,7 @@ Costs, from reading:
 Still assumed, from reading:
 
 - The partner's copy survives. If it is wiped or removed, both copies are destroyed. The host does not know the sectors, so it logs an error and reads the older data, where a logged write gives `EIO`.
+  `LostPartner.*` has since shown that, as the open bug STALE-29: `server remove` and `server abandon` succeed without `--accept-data-loss` once the logged writes' sectors have been overwritten.
 - The write that carries the higher watermark starts a commit. It does not if a backfilling partner has just copied it. The confirmation is then durable only with that server's next commit.
 - No second rollback removes a restored write before the position is recorded, which the restoration starts at once.
 

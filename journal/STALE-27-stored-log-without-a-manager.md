@@ -52,5 +52,7 @@ From reading. No time was measured.
 
 - **A limit:** etcd gets the batch after the servers' last poll, and then fails, as do the managers and the host. No reachable node has the batch. The [manual](../docs/protocol.md#an-undetectable-rollback) has the two histories.
   A shorter poll interval would only shrink that second. It also requires that the rolled-back server has joined before the batch was stored, and that the host did not reach it.
-- **Promise D4 was narrower than the fault model,** which also excuses a later power loss of a host that could store its log nowhere. D4 now states that difference. In one part of that case another node could have kept the log:
-  the state file fails, no manager is reachable, and a third server runs. The host could send its log to that server. This was not built: a new session would have to wait for an unknown third server, or that server would need its own quota and cleanup in etcd.
+- **The open bug STALE-28:** the state file cannot be saved, no manager is reachable, a third server runs, and the host loses power over a second after the write's servers. The host could send its log to that server, so this is no limit.
+  It was not built: a new session would have to wait for an unknown third server, or that server would need its own quota and cleanup in etcd.
+  `HostWithoutAManager.*` shows the stale read with a power loss after 5 s, and none with a writable state file.
+- **Promise D4 is stricter than the fault model,** which also excuses a later power loss of a host that could store its log nowhere. A sentence that added this exception to D4 weakened the promise, and was removed. The known issues state the difference.

@@ -1,5 +1,6 @@
 // The servers restore the writes that a full replay log has dropped (STALE-23).
 #include "server/requests/tombstone_merge.h"
+#include "simulation/open_bug.h"
 #include "simulation/write_replay_fixtures.h"
 
 namespace flowdisk::sim {
@@ -211,6 +212,50 @@ TEST_F(DroppedWrite, MakesReadsWaitIfTheMapNoLongerListsTheRestart) {
   host.set_paused(false);
   expect_wait_for_partner();
 }
+
+enum class PartnerLoss : uint8_t { kWiped, kRemoved, kAbandoned };
+
+/// Server 1 is rolled back, and the copy of server 0 is then lost. No call has `accept_data_loss`.
+class LostPartner : public FullReplayLog, public testing::WithParamInterface<PartnerLoss> {
+ protected:
+  /// Reads `kBlock` before and after the loss. The API may refuse to remove server 0.
+  void lose_partner() {
+    cluster.run_for(30s);
+    ASSERT_FALSE(cluster.read_block());
+    ASSERT_THAT(cluster.list_safety_violations(), IsEmpty());
+    if (GetParam() == PartnerLoss::kWiped) {
+      cluster.get_server(0).device.wipe();
+      cluster.get_server(0).start();
+    } else {
+      const auto result = GetParam() == PartnerLoss::kRemoved
+                              ? cluster.call_api("DELETE", "/v1/servers/server-0")
+                              : cluster.call_api("POST", "/v1/servers/server-0/abandon");
+      ASSERT_THAT(result.status, testing::AnyOf(200, 409)) << result.body;
+    }
+    cluster.run_for(30s);
+    cluster.read_block();
+  }
+};
+
+TEST_P(LostPartner, CausesNoStaleReadOfALoggedWrite) {
+  ASSERT_NO_FATAL_FAILURE(write_and_crash_servers());
+  roll_back_without_partner();
+  ASSERT_NO_FATAL_FAILURE(lose_partner());
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_P(LostPartner, CausesNoStaleReadOfADroppedWrite) {
+  ASSERT_NO_FATAL_FAILURE(drop_write_and_crash_servers());
+  roll_back_without_partner();
+  // The lost markers of the writes that the log still has would make the API refuse the removal.
+  ASSERT_TRUE(cluster.disk.write_range({kHole.end(), 2 * kMaxWriteCount * kSectorBytes}, 10s));
+  ASSERT_NO_FATAL_FAILURE(lose_partner());
+  expect_unless_open_bug("STALE-29", cluster.list_safety_violations(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(, LostPartner,
+                         testing::Values(PartnerLoss::kWiped, PartnerLoss::kRemoved,
+                                         PartnerLoss::kAbandoned));
 
 }  // namespace
 }  // namespace flowdisk::sim

@@ -1,5 +1,6 @@
 // The servers pass the replay log in etcd to a host that starts without a manager (STALE-27).
 #include "manager/catalog/catalog_keys.h"
+#include "simulation/open_bug.h"
 #include "simulation/write_replay_fixtures.h"
 
 namespace flowdisk::sim {
@@ -150,6 +151,38 @@ TEST_F(ReplayTransfer, StoredLogOutlastsAPartnerThatFailsAfterTheOpen) {
   cluster.crash_and_evict(0);
   cluster.disk.read_range(kBlock, 5s);
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+/// Host 0 reaches servers 2 and 3, which run throughout, but no manager.
+class HostWithoutAManager : public WriteReplay {
+ protected:
+  /// Host 0 loses power 5 s after both servers of a write. Server 1 then starts from `image`.
+  void crash_servers_and_then_host() {
+    ASSERT_TRUE(cluster.write_block());
+    cluster.get_server(0).crash(CrashKind::kPowerLoss);
+    server.crash(CrashKind::kPowerLoss);
+    cluster.run_for(5s);
+    host.crash(CrashKind::kPowerLoss);
+    host.state_file.is_unwritable = false;
+    server.device.restore_image(image);
+    server.start();
+    cluster.run_for(5s);
+    host.start();
+    ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
+    ASSERT_THAT(cluster.list_safety_violations(), IsEmpty());
+  }
+};
+
+TEST_F(HostWithoutAManager, ReplaysItsStateFileAfterALaterPowerLoss) {
+  ASSERT_NO_FATAL_FAILURE(crash_servers_and_then_host());
+  expect_wait_for_partner();
+}
+
+TEST_F(HostWithoutAManager, ReadsNoOlderDataAfterALaterPowerLossWithAnUnwritableStateFile) {
+  host.state_file.is_unwritable = true;
+  ASSERT_NO_FATAL_FAILURE(crash_servers_and_then_host());
+  cluster.read_block();
+  expect_unless_open_bug("STALE-28", cluster.list_safety_violations(), IsEmpty());
 }
 
 }  // namespace

@@ -32,8 +32,8 @@ class FlowMeter {
     Time miss_start_time;
     /// The latest time at which a request was overdue because the disk changed sessions.
     Time recovery_time = Time::min();
-    /// The latest sample at which most requests waited for overlapping ones.
-    Time overlap_time = Time::min();
+    /// In the last window, most of its requests have waited for overlapping ones.
+    bool has_overlaps = false;
     /// In the first sample after a restart: the time since the previous process last stored one.
     Duration outage_duration{};
     /// The flow waited for its own limits in each period of the window.

@@ -211,6 +211,22 @@ TEST_F(MigrationFault, RevokedWriteOfARunGetsAnIoErrorAndIsNotRepeated) {
   EXPECT_TRUE(read_sector(*destination));
 }
 
+TEST_F(MigrationFault, RevokedRunOfPartialOverlapsNeverRunsAfterAMigrationBack) {
+  attach_both_hosts();
+  cluster.isolate_machines({"host-0"});
+  source->submit_request(RequestType::kWrite, {kSector.offset, 2 * kSector.length});
+  submit_source_write();
+  overwrite_on_destination();
+  cluster.call_api("POST", "/v1/disks/vm/attach", {{"host", "host-0"}, {"migrate", true}}, 1s);
+  cluster.get_network().heal_all();
+  DiskClient returned(cluster.get_client_environment(), disk->get_history(),
+                      start_migration(cluster, "vm", 0), 0);
+  EXPECT_TRUE(read_sector(returned));
+  EXPECT_TRUE(write_sector(returned));
+  EXPECT_EQ(wait_for_source_errno(), EIO);
+  EXPECT_TRUE(read_sector(returned));
+}
+
 TEST_F(BlockedSourceWrite, FailsWhileTheDestinationIsAttached) {
   cluster.get_network().heal_all();
   EXPECT_EQ(wait_for_source_errno(), EPERM);

@@ -223,7 +223,7 @@ void CauseAnalyzer::attribute_host(const DueTotals& sum, Duration host_delay,
 }
 
 Diagnosis CauseAnalyzer::diagnose_periods(bool has_overlaps) const {
-  const Diagnosis diagnosis = find_largest_loss(periods_, has_overlaps);
+  Diagnosis diagnosis = find_largest_loss(periods_, has_overlaps);
   if (diagnosis.cause != pb::CAUSE_QUEUE_DEPTH && diagnosis.cause != pb::CAUSE_OVERCOMMITTED) {
     return diagnosis;
   }

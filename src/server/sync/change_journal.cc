@@ -16,6 +16,8 @@ namespace {
 constexpr uint64_t kSpareSegmentCount = 2;
 /// A range takes about 32 bytes, and the journals half of the memory that the index may take.
 constexpr uint64_t kIndexCapacityBytesPerRange = 64;
+/// The index of format 1 may take 70% of the memory. A fifth of that is about as much as above.
+constexpr uint64_t kFirstFormatIndexCapacityBytesPerRange = 160;
 /// Of one segment. Each counts towards the bounds of the journals, even if it repeats another.
 constexpr size_t kMaxUnmergedRangeCount = 512;
 
@@ -141,8 +143,11 @@ bool ChangeJournal::needs_segments(GroupId group) const {
 
 void ChangeJournal::start_segments() {
   segment_timer_.start_after(kCursorInterval);
+  const uint64_t bytes_per_range = store_.get_index_status().format_version == 1
+                                       ? kFirstFormatIndexCapacityBytesPerRange
+                                       : kIndexCapacityBytesPerRange;
   max_range_count_ = std::min<uint64_t>(
-      kMaxRangeCount, store_.get_space_usage().index_capacity_bytes / kIndexCapacityBytesPerRange);
+      kMaxRangeCount, store_.get_space_usage().index_capacity_bytes / bytes_per_range);
   absl::flat_hash_set<GroupId> started_groups;
   for (GroupId group = 0; std::cmp_less(group, maps_.get_map().groups_size()); ++group) {
     if (!needs_segments(group)) {

@@ -40,3 +40,21 @@ They ran once each after the [ledger](limit-ledger.md), on a machine with a load
 | QOS-6 | A capacity of 30,000 IOPS with 1,742 units/s delivered; windows down to 60% under compaction, and to 83% during a failback. |
 | QOS-21; QOS-23; QOS-24 | Windows down to 29%; to 33%; the guest gets 21% of its reservation. |
 | LIMIT-6; LIMIT-11 | A window of 115%; 77% of the reservation. |
+
+## At c157a29b: the misses are skew
+
+[The scenarios' results](../docs/scenarios.md#slow-and-rebooting-servers) have the runs. Detection is no longer the problem: the first slow server was out within 5.8 s in each. But only 5 of 18 runs with Zipf writers met every window, against 6 of 12 above.
+No older build alternated with them, and each run has its own placement, so a regression is neither shown nor excluded. The recovery rose from 35-43% to 54-70%.
+`slow-server.toml` met every window in six of six runs, which closes [QOS-29](QOS-29-misses-after-an-eviction.md). The rolling reboot met every window in its first three runs on processes; on a busy machine it met 88%.
+
+The simulator separates the causes, with `skew/zipf-writers-6` set to the shape of `zipf-slow-20` without unaligned requests, at seeds 1 to 9:
+
+| Variation | Runs that met every window | Worst run, % |
+| --- | --- | --- |
+| none | 6 | 84 |
+| uniform offsets | **9** | 100 |
+| no slow device, and 11 servers | 6 | 91 |
+| a depth of 64 | 3 | 86 |
+
+So the slow device is not needed for a miss, and the skew is. A quarter of each disk's writes go to one pair of servers, which gives a server's load a standard deviation of about 9% of its capacity (computed).
+A deeper queue does not help. The simulator misses less than the processes do, and that gap was not traced. Moves of groups by load and smaller stripes remain the remedies, and neither was built.

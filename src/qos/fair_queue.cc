@@ -1,6 +1,7 @@
 #include "qos/fair_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flowdisk {
 namespace {
@@ -16,6 +17,9 @@ void FairQueue::push(QueuedJob& job) {
   flow.id = job.tag.flow;
   flow.jobs.push_back(job);
   if (flow.jobs.size() == 1) {
+    activate_flow(flow);
+  } else if (job.tag.weight > flow.weight) {
+    flows_by_tag_.erase({flow.start_tag, flow.id});
     activate_flow(flow);
   }
 }
@@ -69,7 +73,11 @@ std::vector<QueuedJob*> FairQueue::list_jobs() {
 }
 
 void FairQueue::activate_flow(FlowState& flow) {
-  flow.weight = std::max(1U, flow.jobs.back().tag.weight);
+  const uint32_t old_weight = std::exchange(flow.weight, std::max(1U, flow.jobs.back().tag.weight));
+  if (flow.weight > old_weight && flow.start_tag > virtual_time_) {
+    // The remaining charge at `old_weight` would delay the effect of the new weight.
+    flow.start_tag = virtual_time_ + (flow.start_tag - virtual_time_) * old_weight / flow.weight;
+  }
   flow.start_tag = std::max(flow.start_tag, virtual_time_ - kCreditUnits / flow.weight);
   flows_by_tag_.emplace(std::pair(flow.start_tag, flow.id), &flow);
 }

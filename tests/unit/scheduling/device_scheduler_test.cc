@@ -64,6 +64,16 @@ TEST_F(DeviceSchedulerTest, SharesSurplusByWeightWhateverTheSizeOrDepth) {
   EXPECT_NEAR(units[3], 5000, 16);
 }
 
+TEST_F(DeviceSchedulerTest, AHigherWeightAppliesToTheRemainingChargeOfAFlow) {
+  // Flow 1 spends its credit of 16 units. The charge for the next equals 100 units of flow 2.
+  push_jobs({.flow = 1, .weight = 1}, 2);
+  serve_jobs(1700us);
+  push_jobs({.flow = 2, .weight = 100}, 2);
+  push_jobs({.flow = 1, .weight = 100});
+  // Of these 30 units, flow 2 takes its credit of 16 first.
+  EXPECT_NEAR(serve_jobs(3ms)[1], 7, 2);
+}
+
 TEST_F(DeviceSchedulerTest, KeepsAFloorAndReportsTheLagInOverload) {
   push_jobs({.flow = 1, .deadline = now}, 4);
   push_jobs({.flow = 2, .units = 8});

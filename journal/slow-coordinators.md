@@ -45,6 +45,16 @@ In the last row, the slowest request of each 3 s took 92 to 246 ms before. It no
 - "Pauses alone cause the misses." With idle coordinators, even 65% of stolen time in pauses of up to 150 ms missed no window. The starved coordinator must be saturated, as one is that needs half of a core and loses half of its time.
 - "At most half can be above the median, so the rule limits itself." The moved load made the next coordinator slow, until half of them were out and the rest overloaded. That was far worse than no rule.
 
+## The same second choices on all hosts
+
+After reads left the runs of overlapping requests (9fa143d9), the row "0.03; 50%" missed 8 windows at seed 1. It met all of them without the rule, so QOS-34 alone was not the cause.
+One second after the three starved coordinators, every host also avoided the same three healthy ones, while the median was still below the threshold of an overload.
+
+The second choice depended on `(host key + server) / coordinators`, which is nearly the same for consecutive hosts. With two servers per coordinator, the load of a coordinator moved to two or three of the other 13.
+Now the links that share a first choice have consecutive second choices across the hosts too. That also applies after a crash.
+Seeds 1 to 3 meet every window. At seeds 1 and 3 only the starved coordinators are avoided, and at seed 2 two more. The table above was not measured again.
+Seed 1 now also passes without the rule that avoids no further coordinator, so `DoesNotOverloadTheOtherCoordinatorsOneAfterAnother` no longer shows the need for that rule.
+
 ## A paced disk behind a saturated coordinator
 
 An earlier measurement on a busy machine had its p99 at 105 to 149 ms, against 25 to 44 ms at 88abd4d. `scenarios/cpu/redirected-third.toml` ran on an idle one, in alternation, and met every window each time.

@@ -74,11 +74,15 @@ void ForwarderSelector::handle_route_change() {
 
 std::vector<size_t> ForwarderSelector::order_coordinators(ServerId server) const {
   const size_t count = coordinators_.size();
-  const uint64_t key = compute_host_key(config_.host_name) + server;
+  const uint64_t host_key = compute_host_key(config_.host_name);
+  const uint64_t key = host_key + server;
+  // The links that share a first choice get consecutive indexes, also across consecutive hosts.
+  const uint64_t links_per_coordinator = (pool_.links.size() + count - 1) / count;
+  const uint64_t link_index = host_key * links_per_coordinator + server / count;
   std::vector<size_t> indexes;
   for (const bool is_slow : {false, true}) {
     for (size_t rank = 0; rank < count; ++rank) {
-      const size_t distance = rank == 0 ? 0 : 1 + (key / count + rank) % (count - 1);
+      const size_t distance = rank == 0 ? 0 : 1 + (link_index + rank) % (count - 1);
       if (const size_t index = (key + distance) % count; coordinators_[index].is_slow == is_slow) {
         indexes.push_back(index);
       }

@@ -13,7 +13,7 @@ namespace flowdisk {
 uint64_t compute_host_key(std::string_view name);
 
 /// The first choices of a host's servers are spread evenly over the coordinators, and so are the
-/// second choices of the servers that share a first. Every disk therefore depends on every
+/// second choices of all hosts' links that share a first. Every disk therefore depends on every
 /// coordinator, and one that is much slower than the median moves to the end of each order.
 class ForwarderSelector {
  public:

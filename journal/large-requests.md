@@ -24,7 +24,7 @@ The earlier bound, 128 times the steps of 8 KiB, was 7,900 reads/s. It had every
 | TLS and a copy, as with vhost-user-blk | 8,360 (7,800-8,450) | 1,680 | 3,400 (3,270-3,690) | 3,970 |
 | the same without TLS, as in Ceph | 11,830 (11,110-11,960) | 1,000 | 5,310 (4,910-5,650) | 2,420 |
 
-The first row is only a fifth above Ceph's 5,300 reads/s. To equal Ceph over NBD with TLS, all logic and all threading together could take about 500 us per MiB, or 30 us per fragment.
+The first row is only 4 to 19% above Ceph's 5,300 to 6,100 reads/s. To equal Ceph over NBD with TLS, all logic and all threading together could take at most 500 us per MiB, or 30 us per fragment.
 They take about 1,800. The logic handles 16 fragments, on the host and on a server. The bytes also change cores three more times than in the roofline: from a server's storage thread to its socket thread, and to the agent's logic thread and back.
 
 ## Tried without gain
@@ -64,3 +64,19 @@ It saves CPU time, but no rate rose, and reserved disks wait longer behind a ful
 - **`sendfile` from the inflight log to the NBD socket.** The copy and the zeroing of the socket's pages are 16% of an agent's time for reads. But the socket would refer to the log's pages until the client reads them,
   so a block that is reused too early, also by the next agent, would give the client wrong data.
 - **One thread per connection from the device to the socket, and from the socket to the client.** That is the roofline's layout, and the only one that can come near Ceph here. It needs the order of overlapping requests to be decided before their data arrives.
+
+## The final comparison
+
+[docs/performance.md](../docs/performance.md) has it, at 9fa143d9: 0.47 of Ceph for 1 MiB reads, and 0.73 for writes. Ceph's reads were 15% faster than in the earlier series.
+Against 0.2.1, the reads gain only 7%, less than the record layer gave by itself. The servers' storage threads, which start later since c414d292, and the longer runs are two differences; neither was isolated.
+The paced reads' median, 412 us against 424, also shows less than that change's 16%. The benchmarks of the other paths and of the control plane were not repeated.
+
+## Stores on ext4
+
+`./run benchmark` without `--dir`, on a noisy machine, before the record layer. It was not repeated.
+
+| Job | flowdisk | CPU us | Ceph | CPU us |
+| --- | --- | --- | --- | --- |
+| 8 KiB reads/s | 92,400 (88,700-93,300) | 86 | 107,700 (99,600-110,600) | 120 |
+| 8 KiB writes/s | 46,000 (33,600-58,400) | 157 | 14,000 (11,500-17,900) | 713 |
+| write at depth 1, p50 in us | 1,221 (1,221-1,253) | 1,900 | 3,654 (3,129-4,047) | 3,690 |

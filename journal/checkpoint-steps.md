@@ -56,5 +56,5 @@ The wait is one write of the mark per segment of at least 8 MiB. Stores of up to
 
 ## Not shown
 
-A fill of 1 billion extents with `--size 10T --data 7812500M --sequential-fill --disks 400`, on the code before these changes, had not ended after 86 minutes of CPU time. The largest measured store has 100 million.
+A fill of 1 billion extents with `--size 10T --data 7812500M --sequential-fill --disks 400`, on the code before these changes, had not ended after 86 minutes of CPU time. It [ended later](a-billion-extents.md).
 Writes of 512 B have an amplification of 3.23 at 80% of the capacity, and those at depth 1 of 2.52, so the goal of 1.5 holds only for larger or batched writes.

@@ -145,6 +145,9 @@ The cores are those of the first three runs' storms. In the run with 95 s, the h
   In the run with 96.6%, the servers needed a tenth more CPU time than in the next two for less work, without stolen time. In the last three the hypervisor took 20 to 50% for long periods.
 - **The misses without an event were not traced.** They lasted for 7 and 11 windows, at the end of the run, on a redirected closed loop and on a paced disk. An agent does not count the time for which a descheduled client leaves its queue empty, and the checker does.
 
+Three runs of 9fa143d9 met **99.41**, 100 and 100% of the windows, with 93, 14 and 49 s of stolen time. The worst windows of the first ended at 8.6 to 9.1 s, just after the paced disks' rate rose tenfold.
+With devices of 15,000 units/s, one run met **27%**, at 169,000 device units/s and 3 s of stolen time.
+
 ## Other faults
 
 One run each, with under 4 s of stolen time.

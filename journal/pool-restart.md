@@ -33,6 +33,10 @@ In a later profile, the handshakes between the nodes took 36% of the CPU time, t
 ## The idle pool
 
 An idle agent wakes up 34 times a second, for 60 us each, because each of its periodic timers has a phase of its own. With one shared phase (commit db7b3454) it was 27 times.
-The 400 idle agents of `scenarios/local-fleet.toml` then took 0.64 and 0.62 cores instead of 0.71, and the whole pool 1.50 and 1.54 instead of 1.55. That was not adopted, because the goal of 2 cores is met without it.
+The 400 idle agents of `scenarios/local-fleet.toml` then took 0.64 and 0.62 cores instead of 0.71, and the whole pool 1.50 and 1.54 instead of 1.55. That was not adopted, because it gained little, and that machine met the goal of 2 cores without it.
 The builds of the table's last column include it. Its other timing made `SlowTenthOfThePool` fail with `LongPauses`: a server that was paused for half of the time asked for its leave only after 15 s ([QOS-50](QOS-50-irregular-pauses.md)).
 `GOMAXPROCS=2` saved a fifth of an idle etcd's time, and was not adopted: it would limit etcd in a large pool.
+
+## The last run
+
+One run of 9fa143d9 on another machine, whose idle pool of 192 servers took 9.3 cores instead of 7.2, needed **15.1 s**, with two proposals of evictions. Its 400 hosts idled on **2.04** cores. No older build ran there, so FAIL-32 stays open.

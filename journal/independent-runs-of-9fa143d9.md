@@ -19,22 +19,25 @@ No record of 9fa143d9 had a lost write, a stale read, a second writer, a changed
 
 | Run at 9fa143d9 | Faults | Reads | Writes | Longest stall | Violations |
 | --- | --- | --- | --- | --- | --- |
+| `record_history.py --profile release --seed 9000 --duration 1800 --shape servers=5`: snapshots, planned restarts, format 2, and restarts of the agents over both protocols; 2,985 unsynchronized sectors lost | 858 | 1,077,634 | 593,035 | 6.1 s | SNAP-5 once. One of its eight disks [ended](#other-checks) after 7 minutes. |
 | `record_history.py --profile snapshots --seed 9002 --duration 1200 --shape servers=4` | 562 | 403,929 | 280,233 | 2.6 s | none |
 | 20 records of 60 to 200 s: seeds 901 (`restore`), 904 (`shared`), 5103 (`hosts`), and 9011 to 9027 with 17 other profiles | 761 | 767,108 | 377,480 | 6.6 s | `EPERM` at seed 9020 |
 | `audit_with_power_losses.py --seed 91`, 449 s; 824 unsynchronized sectors lost | 34 | | | 8.4 s | one latency of 11.1 s; the misses without a report |
 
 All 16 cases of 004b6fa's findings held, and so did every reproduction of a former loss, wrong answer or crash, the exact arrival order over both protocols, and 12 rounds of `check_write_replay.py`.
-The reproductions of ranks 3 and 4 had the failures below, beside those of the known issues.
+The first 398 of the 443 reproductions ran, in the order of their ranks; the rest have rank 4. Those of ranks 3 and 4 had the failures below, beside those of the known issues.
 
 ## Failures at 9fa143d9
 
 | Run | What happened | Cause |
 | --- | --- | --- |
+| the long record | An export failed when the manager lost its leadership, printed a second line, and left its snapshot attached. | SNAP-5, by reading: its fix forces the detachment only after a lost NBD connection. |
 | `restarts`, seed 9020 | A new NBD connection got `EPERM`. It was opened during a restart of the agent, by a process that still had a refused former writer. | VM-60, by reading: the agent took it for that one's reconnection. |
 | the audit | One of 16 overlapping requests took 11.1 s, while all devices ran at 20% of their speed. Its disk never paused for over 2.9 s. | Not traced. Such requests wait for each other, each in an overloaded pool. |
 | both scripts of FAIL-2 | I/O stalled for 19.5 s, and for over 40 s with 80 groups that waited for an isolated server. | Probably overload: both fell into one minute in which the load reached 210, and a request to a file on tmpfs took 1.7 s. In a second run both passed, as at 953cf9a1 beside them. |
 | FAIL-9, FAIL-12 | Stalls of over 31 s and of 15.2 s | Overload, and no regression. Beside 953cf9a1, both builds failed FAIL-9 twice at a load of 220, and passed FAIL-12 twice. In the first run of FAIL-9, the groups had not moved back to both racks when its next fault began. |
 | the three scripts of QOS-3 | Stalls of 17 to 50 s, in two runs at a load of 160 to 220 | Overload: reservations were 2 to 14 times the measured capacity. At a load of 95 they passed, with the same figures as 953cf9a1 beside them. |
+| QOS-5 | It missed every window, down to 60%, at a load of 127. | Probably overload, without a control. It passed at 953cf9a1 at about half that load. |
 | LIMIT-4's two crashes | A stall of 14.0 s | Overload: the script's restarts kept the agent down for 9.5 s instead of 3. Beside 953cf9a1, both had about 8 s. |
 | SPACE-9's race | Its set-up failed. | The script expects a drain to last 10 s, and it ended sooner. A second run passed. |
 
@@ -45,7 +48,7 @@ These came from the commits between 953cf9a1 and 9fa143d9.
 | ID | What happened | Control | Cause | State |
 | --- | --- | --- | --- | --- |
 | C18 | After c785043a, 67 reads over NBD and 81 over vhost-user returned a later write in 20 restarts of the agent, and 345 sectors did so in a full pool. P2 held. | 0, 0 and 0 before it | A read that had its data ran again behind the later writes. The commit had added that exception to the promise. | Fixed in 9fa143d9: 0, 0 and 0. |
-| SNAP-5 | An export that lost its agent and socket holder left the snapshot attached. | SIGINT left nothing. | It detached without force, and a restarted agent expects its clients back. | Fixed in a40cf01f |
+| SNAP-5 | An export that lost its agent and socket holder left the snapshot attached. | SIGINT left nothing. | It detached without force, and a restarted agent expects its clients back. | Fixed in a40cf01f, except for the case above. |
 | QOS-40 | An agent's outage of 7 s had no `reservation_unmet` event. | It had one unless another client connected first. | Only a request within 100 ms of the first connection counted as resent. | Fixed in c157a29b, except after the loss of the state file. |
 | VM-60 | The audit's client closed its NBD writer while the agent was down, wrote over vhost-user, and then got `EPERM` over NBD for 0.9 s. | none | By reading, the agent had not seen that close. | Open |
 | none | `power_upgrade`, seed 12: `EPERM` for the newest writer, just after its host had gone back to 0.2.1 | none | By reading, VM-54 in that release | |

@@ -25,7 +25,7 @@ No record of 9fa143d9 had a lost write, a stale read, a second writer, a changed
 | `audit_with_power_losses.py --seed 91`, 449 s; 824 unsynchronized sectors lost | 34 | | | 8.4 s | one latency of 11.1 s; the misses without a report |
 
 All 16 cases of 004b6fa's findings held, and so did every reproduction of a former loss, wrong answer or crash, the exact arrival order over both protocols, and 12 rounds of `check_write_replay.py`.
-The first 398 of the 443 reproductions ran, in the order of their ranks; the rest have rank 4. Those of ranks 3 and 4 had the failures below, beside those of the known issues.
+409 of the 443 reproductions ran to their end, in the order of their ranks; the rest have rank 4. Those of ranks 3 and 4 had the failures below, beside those of the known issues.
 
 ## Failures at 9fa143d9
 
@@ -37,7 +37,7 @@ The first 398 of the 443 reproductions ran, in the order of their ranks; the res
 | both scripts of FAIL-2 | I/O stalled for 19.5 s, and for over 40 s with 80 groups that waited for an isolated server. | Probably overload: both fell into one minute in which the load reached 210, and a request to a file on tmpfs took 1.7 s. In a second run both passed, as at 953cf9a1 beside them. |
 | FAIL-9, FAIL-12 | Stalls of over 31 s and of 15.2 s | Overload, and no regression. Beside 953cf9a1, both builds failed FAIL-9 twice at a load of 220, and passed FAIL-12 twice. In the first run of FAIL-9, the groups had not moved back to both racks when its next fault began. |
 | the three scripts of QOS-3 | Stalls of 17 to 50 s, in two runs at a load of 160 to 220 | Overload: reservations were 2 to 14 times the measured capacity. At a load of 95 they passed, with the same figures as 953cf9a1 beside them. |
-| QOS-5 | It missed every window, down to 60%, at a load of 127. | Probably overload, without a control. It passed at 953cf9a1 at about half that load. |
+| QOS-5, QOS-11, and QOS-7's restarted slow server | They missed windows, down to 60, 79 and 84%, at a load of 127 to 147. | Probably overload, without a control. They passed at 953cf9a1 at about half that load. |
 | LIMIT-4's two crashes | A stall of 14.0 s | Overload: the script's restarts kept the agent down for 9.5 s instead of 3. Beside 953cf9a1, both had about 8 s. |
 | SPACE-9's race | Its set-up failed. | The script expects a drain to last 10 s, and it ended sooner. A second run passed. |
 

@@ -250,3 +250,40 @@ If so, one run at full size shows what the main job gets.
 | servers with over 2 cores stolen | 5 and 8 | 4 and 4 |
 
 P1 to P4 held in each run, and every miss had an event. **The misses on quiet hosts are gone,** as the simulator had predicted for hot blocks. The new build also has cheaper TLS and earlier leaves, so the gain is not that one change's alone.
+
+**That gain is not in the release.** The order of 7fa8df56 broke a promise about reads across an agent's restart, and was [undone for reads](QOS-34-late-server-and-hot-blocks.md).
+
+## The table at 06718d13
+
+The main job ran once more, as in the first column of the table at 7697a3b1: the target's load on 136 servers, with the same faults. The build had the source of 06718d13.
+**These machines were much noisier,** and no older build ran on them, so the two runs do not rank the builds.
+
+| One run each | 06718d13 | 7697a3b1 | Limit |
+| --- | --- | --- | --- |
+| servers that lost over 2 of their 8 cores | 44 | 15 | |
+| windows on hosts that lost over 2 cores | 42% | 22% | |
+| device units/s in the storm | **1,094,000** | 1,160,000 | 1,200,000: we are at 1.10 times the least time |
+| reservation windows met | **73.7%** | 89.2% | 100% |
+| P1 to P4; longest stall | held; 7.8 s | held; 7.5 s | |
+| reserved disks' stall: paths; coordinator; power loss | 2.4; 0.7; 2.2 s | 1.7; 1.4; 2.2 s | |
+| runs of missed windows with an event | 593 of 593 | 351 of 351 | |
+| *Seconds until half, 90% and the last had finished* | | | |
+| servers are up and measured | 5.3, 5.3, 6.8 | 3.2, 3.2, 4.7 | |
+| a machine's 120 disks are attached | **23.8, 24.4, 24.5**; not traced | 12.7, 12.9, 13.0 | about 2 |
+| a host has drained and read back | 5.4, 5.6, 7.7 | 4.2, 4.3, 5.5 | |
+| *Single requests, p50 and p99 in ms* | | | |
+| read; write, in the agent | 18, 103; 39, 228 | 7.0, 78; 17, 149 | 3; 4 |
+| mean write: in the host, the network, the server | 5.2, 25.2, 28.0 | 4.1, 12.4, 21.4 | |
+| *Cores of 8: flowdisk computes, flowdisk in the kernel, other, stolen, idle* | | | |
+| the most idle 90% of the servers | 0.39, 0.31, 1.85, 1.35, 4.08 | 0.47, 0.32, 1.97, 0.73, 4.47 | |
+| the other servers | 0.33, 0.27, 1.33, 3.45, 2.62 | 0.37, 0.29, 1.37, 3.26, 2.70 | |
+| the most idle 90% of the host machines | 0.56, 0.52, 1.26, 1.75, 3.39 | 0.68, 0.51, 1.28, 0.87, 4.16 | |
+| *Windows met after 15 s, exempt ones included* | | | |
+| under 2 cores stolen: closed loops; paced disks with hot blocks | 96.8; 81.4% | 96.8; 90.0% | |
+| over 3 cores stolen: the same | 46; 11% | 73; 42% | |
+
+The machines waited, and the last were those with the most stolen time: the three slowest servers lost 3.2 to 4.1 cores. Most events (3,333 of 4,593) now name `slow_server`, and 230 `queue_depth`.
+The second run, at a third of the load, gave no result. An etcd member of the first pool had probably survived, because `nodes kill` stopped at the dead leader; the pool waited for it, and the machines were given back before the run's end.
+
+**What stands in the way:** a third of these servers are slow at once, and only a tenth may leave. Beside them, a hot block's reads and writes run in turn, which the quarter of the pool showed to be worth about 2 to 6 points.
+Running them together needs a stored copy of each passed read that survives an agent's restart, a failed earlier write and a migration. No scheduler helps a host that loses half of its CPU time.

@@ -6,6 +6,9 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 
 ## Design decisions
 
+- [SNAP-4: two hangs in a healed pool](SNAP-4-two-hangs.md)
+- [SNAP-5: A failed export left its snapshot attached](SNAP-5-failed-export.md)
+- [A store with a billion extents](a-billion-extents.md)
 - [What limits an agent, and the comparison with Ceph](agent-speed.md)
 - [Aggregated policies](aggregated-policies.md)
 - [The archived tree](archived-tree.md)
@@ -29,6 +32,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The identity of an export](export-identity.md)
 - [The speed of an incremental export](export-speed.md)
 - [Where the time of a failover went](failover-stalls.md)
+- [A flow kept the charge of its former weight](fair-queue-weight-changes.md)
 - [A joining member copies only the fences that differ](fence-digests.md)
 - [Upgrades that can be undone, and certificates that renew in place](finalizing-upgrades.md)
 - [Format 1 on the code of format 2](first-format-on-shared-code.md)
@@ -37,12 +41,14 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [What the front ends cost](front-end-profile.md)
 - [Grants held a rising load down](grants-after-a-rise.md)
 - [The default group count follows the servers](group-count.md)
+- [The size of the index's cache](index-cache-size.md)
 - [The index on the device](index-on-the-device.md)
 - [Pins: a server on an index that is not in memory](index-pins.md)
 - [The index is charged when a sector is allocated (GROW-6, SPACE-8, SPACE-33)](index-space-at-allocation.md)
 - [I/O threads around one logic thread](io-threads.md)
 - [Revoking keys](key-revocation.md)
 - [192 servers](large-pools.md)
+- [What limits 1 MiB requests](large-requests.md)
 - [Latency histograms and the diagnosis of a disk](latency-histograms.md)
 - [Layers: the data plane of snapshots and clones](layers.md)
 - [Leaves at full size](leaves-at-full-size.md)
@@ -60,17 +66,20 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [A larger margin, a floor that yields, and the eviction of late devices](margin-floor-and-late-devices.md)
 - [Media errors](media-errors.md)
 - [One server plans membership from everybody's reports](membership-from-reports.md)
+- [A mirror that became readable looked like another process](mirror-becomes-readable.md)
 - [A small commit is written twice at once](mirrored-commits.md)
 - [A node that misses a finalization](missed-finalization.md)
 - [Only 0.2.1 runs beside this release](mixed-releases.md)
 - [NBD reconnects](nbd-reconnect.md)
 - [Driving the pool from OpenStack](openstack.md)
 - [Order the replies of overlapping writes, not their execution](ordered-replies.md)
+- [Overdue jobs at a device that has lost its speed](overdue-jobs-at-a-slow-device.md)
 - [Measuring the pauses of a server](pause-measurement.md)
 - [Placement follows capacity](placement-by-capacity.md)
 - [A capacity that an operator can plan on](planned-capacity.md)
 - [A server steps aside without a rebuild](planned-restarts.md)
 - [Pool identity, and what a restore may conclude](pool-identity.md)
+- [FAIL-32: the restart of 192 servers](pool-restart.md)
 - [Priority at every hop](priority-connections.md)
 - [Every error that ends a process](process-exits.md)
 - [Bottlenecks outside the device](qos-congestion.md)
@@ -91,14 +100,18 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Reserved space](reserved-space.md)
 - [Retained versions, and the damaged last commit](retained-versions.md)
 - [Format 2 for new pools](second-format-for-new-pools.md)
+- [The seeds of 0.3.0](seeds-of-0.3.0.md)
 - [A selfish tenant and one failure](selfish-tenants.md)
 - [The logic thread after format 2: a flat table stays, allocators and prefetching do not](server-allocator-and-prefetch.md)
 - [Data bytes leave the server's logic thread](server-speed.md)
 - [The simulated Unix socket hid its peer's close](simulated-socket-hid-a-close.md)
+- [One seed, two runs](simulator-determinism.md)
 - [What the simulator found](simulator-findings.md)
 - [CPU time and link queues in the simulator](simulator-physics.md)
+- [Why redirected hosts missed their windows](slow-coordinators.md)
 - [Evicting a slow server](slow-server-eviction.md)
 - [Several slow servers at once](slow-server-leaves.md)
+- [Two thresholds of slow servers that a change of timing exposed](slow-server-thresholds.md)
 - [The control plane of snapshots](snapshot-catalog.md)
 - [Layers on the servers: the port from the archive](snapshot-port-servers.md)
 - [Porting the control plane of snapshots](snapshot-port.md)
@@ -113,12 +126,15 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [One surplus budget per bottleneck](surplus-budget.md)
 - [Grants of the surplus](surplus-grants.md)
 - [The duration of `./run test`](test-duration.md)
+- [Our own TLS record layer on intel-ipsec-mb](tls-record-layer.md)
 - [Detecting unmet reservations](unmet-detection.md)
 - [Clients that do not read their replies](unread-replies.md)
 - [An unusable host state file](unwritable-host-state.md)
 - [A vhost-user-blk client for the load generator and the audit](vhost-user-client.md)
 - [vhost-user-blk](vhost-user.md)
+- [A kernel timer that stays armed across waits](wake-timer.md)
 - [Where the time goes at full size](where-the-time-goes.md)
+- [Why a write cost a server more than in 0.2.1](write-regression.md)
 - [Zipf writers beside slow devices, on idle cores](zipf-writers-beside-slow-devices.md)
 
 ## Reviews and test runs
@@ -130,11 +146,13 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Exceptions to the promises, and contradictions between the documents](exceptions-to-the-promises.md)
 - [Independent runs after 3b422945](independent-runs-after-3b422945.md)
 - [Independent runs against the features of 0.3.0](independent-runs-of-0.3.0.md)
+- [Independent runs of 9fa143d9, the release candidate of 0.3.0](independent-runs-of-9fa143d9.md)
 - [Verdicts on the faults that were known but not shown on processes](known-but-not-shown.md)
 - [Causes of the open bugs that were found after the first list](open-finds.md)
 - [Review of the checks that changed after d64d0fd](review-of-changed-checks.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
 - [Review of the checks and assumptions that changed after 3b422945](review-of-checks-after-3b422945.md)
+- [Review of the checks and promises that changed after 953cf9a1](review-of-checks-after-953cf9a1.md)
 - [Review of the checks that changed after f2b0da5](review-of-checks-in-0.3.0.md)
 - [Review of the fixes for data loss and outages](review-of-safety-fixes.md)
 - [Review of the assumptions that three fixes added to the fault model](review-of-the-fault-model.md)
@@ -202,6 +220,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [REPAIR-18: Recovery discarded a complete commit, and returned to overwritten blocks](REPAIR-18-complete-commit-discarded.md)
 - [REPAIR-19: the retry of a torn write was acknowledged with one copy](REPAIR-19-retry-of-a-torn-write.md)
 - [REPAIR-20: a remembered read error failed the reads of an intact last copy](REPAIR-20-remembered-error.md)
+- [REPAIR-22: the XOR of three index pages passed for a fourth](REPAIR-22-xor-of-index-pages.md)
 - [Seed 118932: the check for two copies missed a lost marker](REPAIR-holder-check.md)
 
 ### FAIL: failure detection and failover
@@ -269,6 +288,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [MOVE-24: a write succeeded after a forced detachment had returned](MOVE-24-write-after-forced-detachment.md)
 - [MOVE-25: An outdated renewal failed a migrating disk's writes](MOVE-25-outdated-renewal.md)
 - [MOVE-26: a restarted source repeated a write over the destination's](MOVE-26-repeated-write-after-migration.md)
+- [MOVE-28: a short ownership lost its predecessor's release](MOVE-28-release-before-the-fences.md)
 
 ### AGENT: the host agent's state
 
@@ -376,7 +396,10 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-29: windows miss after the eviction of a slow server](QOS-29-misses-after-an-eviction.md)
 - [QOS-31: a low first estimate of a device stays](QOS-31-low-first-estimate.md)
 - [QOS-32: an idle server with a very slow CPU is evicted beside a hot disk (open)](QOS-32-idle-server-looks-late.md)
-- [QOS-34: a server with slow writes limits a disk with hot blocks (open)](QOS-34-late-server-and-hot-blocks.md)
+- [QOS-34: hot blocks wait for one commit after another (open)](QOS-34-late-server-and-hot-blocks.md)
+- [QOS-40: an agent's outage had no event](QOS-40-late-resends.md)
+- [QOS-50: a late leave after irregular pauses](QOS-50-irregular-pauses.md)
+- [QOS-51: a disk with a backlog stays last at the devices (open)](QOS-51-backlog-in-a-full-pool.md)
 
 ### SPACE: space
 

@@ -23,6 +23,19 @@ void set_option(const FileDescriptor& socket, int level, int name, int value) {
   setsockopt(socket.get(), level, name, &value, sizeof(value));
 }
 
+/// BBR paces with a timer for each packet, which took an eighth of an agent's time for large writes
+/// in a virtual machine. The surplus budgets already bound the queues. Any other algorithm, such as
+/// DCTCP, stays. See journal/tcp-pacing.md.
+void replace_bbr(const FileDescriptor& socket) {
+  constexpr std::string_view kReplacement = "cubic";
+  std::array<char, 16> name{};
+  socklen_t size = name.size() - 1;
+  getsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  if (std::string_view(name.data()) == "bbr") {
+    setsockopt(socket.get(), IPPROTO_TCP, TCP_CONGESTION, kReplacement.data(), kReplacement.size());
+  }
+}
+
 bool is_port(const std::string& text) {
   uint16_t port = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), port);
@@ -93,6 +106,7 @@ FileDescriptor create_tcp_socket(const SocketAddress& address) {
     set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, kKeepaliveIdleSeconds);
     set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, kKeepaliveIntervalSeconds);
     set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, kKeepaliveTimeout / 1ms);
+    replace_bbr(socket);
   }
   return socket;
 }

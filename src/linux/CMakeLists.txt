@@ -1,2 +1,6 @@
 pkg_check_modules(uring REQUIRED IMPORTED_TARGET GLOBAL liburing)
 flowdisk_add_library(linux flowdisk_runtime PkgConfig::uring OpenSSL::SSL)
+if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
+  find_library(ipsec_mb_library IPSec_MB REQUIRED)
+  target_link_libraries(flowdisk_linux PRIVATE ${ipsec_mb_library})
+endif()

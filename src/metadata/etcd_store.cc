@@ -7,7 +7,7 @@
 #include <map>
 
 #include "base/lifetime.h"
-#include "linux/tls/tls_stream.h"
+#include "linux/tls/credentials.h"
 #include "metadata/etcd_json.h"
 #include "metadata/https_client.h"
 #include "runtime/range_pager.h"

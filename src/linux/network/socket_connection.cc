@@ -80,7 +80,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
         return false;
       }
       decoder = stream.get_handler().get_decoder();
-      return is_loop_overloaded || stream.is_tls_in_use(stream.send_state_);
+      return is_loop_overloaded;
     }
     void run(TransferBuffers& buffers, bool is_offloaded) override {
       for (int batch_count = 1;; ++batch_count) {
@@ -110,9 +110,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   struct Sender final : Transfer {
     explicit Sender(Stream& owner) : stream(owner) {}
     bool prepare() override { return stream.prepare_send(); }
-    bool choose_offload(bool is_loop_overloaded) override {
-      return is_loop_overloaded || stream.is_tls_in_use(stream.receive_state_);
-    }
+    bool choose_offload(bool is_loop_overloaded) override { return is_loop_overloaded; }
     void run(TransferBuffers& buffers, bool is_offloaded) override {
       int batch_count = is_offloaded ? kOffloadedBatchCount : 1;
       do {
@@ -124,11 +122,6 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     Stream& stream;
     Result<bool> result;
   };
-
-  /// The loop's thread must not wait for the TLS session while an I/O thread uses it.
-  bool is_tls_in_use(TransferState state) const {
-    return state == TransferState::kRunning && transport_->is_encrypted();
-  }
 
   void handle_readable(uint32_t events) {
     is_readable_ = true;

@@ -85,11 +85,11 @@ Result<std::unique_ptr<Network>> create_socket_network(LinuxLoop& loop,
   if (config.certificate != nullptr) {
     config.certificate->install(*tls);
   }
-  SSL_CTX_set_ciphersuites(tls.get(), "TLS_AES_128_GCM_SHA256");
+  configure_traffic_secrets(*tls);
   // The first matches the strength of the keys and the cipher. A system default that prefers P-384
   // makes a handshake three times as expensive (journal/connection-cost.md).
   SSL_CTX_set1_groups_list(tls.get(), "X25519:P-256:P-384:P-521");
-  // An idle connection then holds no record buffers, which take 34 KiB.
+  // A handshake that waits then holds no record buffers, which take 34 KiB.
   SSL_CTX_set_mode(tls.get(), SSL_MODE_RELEASE_BUFFERS);
   return std::make_unique<SocketNetwork>(loop, config, std::move(tls));
 }

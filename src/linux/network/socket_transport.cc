@@ -1,5 +1,6 @@
 #include "linux/network/socket_transport.h"
 
+#include <absl/container/inlined_vector.h>
 #include <sys/socket.h>
 
 #include <cerrno>
@@ -41,7 +42,6 @@ Result<ReceivedBytes> SocketTransport::receive(TransferBuffers& buffers, StreamD
                                              : ByteSpan(buffers.ciphertext).first(size);
   ReceivedBytes received{.plaintext = input, .may_have_more = size == kBatchBytes};
   if (socket_.tls) {
-    const std::lock_guard lock(tls_mutex_);
     const Result<size_t> plaintext_size = socket_.tls->decrypt(input, buffers.plaintext, decoder);
     if (!plaintext_size) {
       return std::unexpected(plaintext_size.error());
@@ -64,16 +64,13 @@ Result<bool> SocketTransport::send(TransferBuffers& buffers) {
   if (!unsent_ciphertext_.is_empty()) {
     return write_queue(unsent_ciphertext_);
   }
-  const Result<ByteSpan> batch = encrypt_batch(buffers);
-  if (!batch) {
-    return std::unexpected(batch.error());
-  }
-  iovec vector{const_cast<std::byte*>(batch->data()), batch->size()};
+  const ByteSpan batch = encrypt_batch(buffers);
+  iovec vector{const_cast<std::byte*>(batch.data()), batch.size()};
   const Result<size_t> size = write_vectors({&vector, 1});
   if (!size) {
     return std::unexpected(size.error());
   }
-  unsent_ciphertext_.append(batch->subspan(*size));
+  unsent_ciphertext_.append(batch.subspan(*size));
   return *size > 0;
 }
 
@@ -87,34 +84,20 @@ Result<bool> SocketTransport::write_queue(SendQueue& queue) {
   return *size > 0;
 }
 
-Result<ByteSpan> SocketTransport::encrypt_batch(TransferBuffers& buffers) {
-  const std::lock_guard lock(tls_mutex_);
+ByteSpan SocketTransport::encrypt_batch(TransferBuffers& buffers) {
   size_t batch_size = 0;
   while (!queue_.is_empty() && batch_size < kBatchBytes) {
-    const ByteSpan record = gather_record(buffers);
-    const Result<size_t> size =
-        socket_.tls->encrypt(record, std::span(buffers.ciphertext).subspan(batch_size));
-    if (!size) {
-      return std::unexpected(size.error());
+    std::array<iovec, kMaxVectorCount> vectors;
+    absl::InlinedVector<ByteSpan, 8> parts;
+    size_t plaintext_size = 0;
+    for (const iovec& vector : queue_.peek(vectors, TlsStream::kMaxRecordBytes)) {
+      parts.emplace_back(static_cast<const std::byte*>(vector.iov_base), vector.iov_len);
+      plaintext_size += vector.iov_len;
     }
-    queue_.consume(record.size());
-    batch_size += *size;
+    batch_size += socket_.tls->encrypt(parts, std::span(buffers.ciphertext).subspan(batch_size));
+    queue_.consume(plaintext_size);
   }
   return ByteSpan(buffers.ciphertext).first(batch_size);
-}
-
-ByteSpan SocketTransport::gather_record(TransferBuffers& buffers) const {
-  std::array<iovec, kMaxVectorCount> storage;
-  const std::span<iovec> vectors = queue_.peek(storage, TlsStream::kMaxRecordBytes);
-  if (vectors.size() == 1) {
-    return {static_cast<const std::byte*>(vectors[0].iov_base), vectors[0].iov_len};
-  }
-  size_t size = 0;
-  for (const iovec& vector : vectors) {
-    std::memcpy(buffers.plaintext.data() + size, vector.iov_base, vector.iov_len);
-    size += vector.iov_len;
-  }
-  return ByteSpan(buffers.plaintext).first(size);
 }
 
 Result<size_t> SocketTransport::write_vectors(std::span<iovec> vectors) const {

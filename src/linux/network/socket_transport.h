@@ -3,7 +3,6 @@
 
 #include <array>
 #include <memory>
-#include <mutex>
 #include <string>
 
 #include "linux/file_descriptor.h"
@@ -49,9 +48,12 @@ struct TransferBuffers {
   /// others.
   static constexpr size_t kBatchBytes = 256 * kKiB;
 
-  std::array<std::byte, kBatchBytes + TlsStream::kMaxRecordBytes + TlsStream::kMaxRecordOverhead>
-      ciphertext;
-  std::array<std::byte, kBatchBytes + TlsStream::kMaxRecordBytes> plaintext;
+  /// A batch, and the record that crosses its start or end.
+  using Bytes = std::array<std::byte, kBatchBytes + TlsStream::kMaxRecordBytes +
+                                          TlsStream::kMaxRecordOverhead>;
+
+  alignas(64) Bytes ciphertext;
+  alignas(64) Bytes plaintext;
 };
 
 struct ReceivedBytes {
@@ -82,15 +84,11 @@ class SocketTransport {
 
  private:
   Result<bool> write_queue(SendQueue& queue);
-  Result<ByteSpan> encrypt_batch(TransferBuffers& buffers);
-  /// Returns the plaintext of the next record as contiguous bytes.
-  ByteSpan gather_record(TransferBuffers& buffers) const;
+  ByteSpan encrypt_batch(TransferBuffers& buffers);
   /// Returns the number of bytes that the socket accepted.
   Result<size_t> write_vectors(std::span<iovec> vectors) const;
 
   EstablishedSocket socket_;
-  /// Both directions share one OpenSSL session.
-  std::mutex tls_mutex_;
   SendQueue queue_;
   SendQueue unsent_ciphertext_;
 };

@@ -2,8 +2,9 @@
 // generationQualifier is the generation of the key, and is absent for generation 0.
 #pragma once
 
-#include <openssl/types.h>
+#include <openssl/ssl.h>
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,6 +14,14 @@
 #include "runtime/revocation_list.h"
 
 namespace flowdisk {
+
+struct SslDeleter {
+  void operator()(SSL* session) const { SSL_free(session); }
+  void operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
+};
+
+using SslPointer = std::unique_ptr<SSL, SslDeleter>;
+using SslContextPointer = std::unique_ptr<SSL_CTX, SslDeleter>;
 
 /// Paths of PEM files.
 struct TlsFiles {

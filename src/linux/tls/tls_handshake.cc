@@ -28,6 +28,7 @@ class TlsHandshake::Session {
         request_(std::move(request)),
         tls_(SSL_new(&context.tls)) {
     FLOWDISK_CHECK(tls_ != nullptr);
+    recorder_.emplace(*tls_);
     // Without read-ahead, OpenSSL leaves the bytes after the mode byte in the socket.
     SSL_set_fd(tls_.get(), get_descriptor());
     if (request_.expected_peer) {
@@ -81,6 +82,15 @@ class TlsHandshake::Session {
                         get_role_name(peer_->role), peer_->name, request_.address,
                         describe_mode(peer_mode), describe_mode(mode));
     }
+    if (SSL_has_pending(tls_.get()) != 0) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "the TLS record with the mode byte of '{}' has further bytes",
+                        request_.address);
+    }
+    if (request_.is_encrypted) {
+      stream_ = std::make_unique<TlsStream>(recorder_->get_secrets());
+    }
+    tls_.reset();
     return 0;
   }
 
@@ -88,9 +98,8 @@ class TlsHandshake::Session {
     // The connection then sees the end of the stream, and the kernel refuses further bytes.
     RevocationList::Watch watch = revocations_.watch_key(
         std::move(peer_key_), [descriptor = get_descriptor()] { shutdown(descriptor, SHUT_RDWR); });
-    return {std::move(request_.descriptor),
-            request_.is_encrypted ? std::make_unique<TlsStream>(std::move(tls_)) : nullptr,
-            std::move(*peer_), std::move(request_.address), std::move(watch)};
+    return {std::move(request_.descriptor), std::move(stream_), std::move(*peer_),
+            std::move(request_.address), std::move(watch)};
   }
 
  private:
@@ -135,7 +144,10 @@ class TlsHandshake::Session {
 
   RevocationList& revocations_;
   HandshakeRequest request_;
+  std::optional<TrafficSecretRecorder> recorder_;
+  /// Null after the handshake.
   SslPointer tls_;
+  std::unique_ptr<TlsStream> stream_;
   std::optional<Identity> peer_;
   KeyIdentity peer_key_;
   bool is_mode_sent_ = false;

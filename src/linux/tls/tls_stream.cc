@@ -1,89 +1,176 @@
 #include "linux/tls/tls_stream.h"
 
-#include <algorithm>
+#include <absl/container/inlined_vector.h>
+
 #include <cstring>
 
-#include "linux/tls/credentials.h"
+#include "base/byte_prefix.h"
 
 namespace flowdisk {
+namespace {
 
-TlsStream::TlsStream(SslPointer session, uint64_t records_per_key)
-    : session_(std::move(session)), records_per_key_(records_per_key) {
-  BIO* transport = BIO_new(get_transport_method());
-  FLOWDISK_CHECK(transport != nullptr);
-  BIO_set_data(transport, this);
-  BIO_set_init(transport, 1);
-  SSL_set_bio(session_.get(), transport, transport);
+constexpr size_t kHeaderBytes = SSL3_RT_HEADER_LENGTH;
+/// The content type and the legacy version of every encrypted record. Its length follows.
+constexpr std::array kHeaderPrefix{std::byte{SSL3_RT_APPLICATION_DATA}, std::byte{3}, std::byte{3}};
+/// The type and length of a KeyUpdate message. One byte follows: 1 requests an update in return.
+constexpr std::array kKeyUpdatePrefix{std::byte{SSL3_MT_KEY_UPDATE}, std::byte{0}, std::byte{0},
+                                      std::byte{1}};
+
+std::unexpected<Error> make_record_error(std::string_view reason) {
+  return make_error(ErrorCode::kUnavailable, "TLS decryption failed: {}", reason);
 }
 
-Result<size_t> TlsStream::encrypt(ByteSpan plaintext, std::span<std::byte> output) {
-  output_ = output;
-  if (++record_count_ % records_per_key_ == 0) {
-    SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+/// Returns the size of the record that starts with `bytes`, or `kHeaderBytes` if they are fewer.
+Result<size_t> read_record_size(ByteSpan bytes) {
+  if (bytes.size() < kHeaderBytes) {
+    return kHeaderBytes;
   }
-  const int result = SSL_write(session_.get(), plaintext.data(), plaintext.size());
-  const size_t unused_size = std::exchange(output_, {}).size();
-  if (result <= 0) {
-    return make_error(ErrorCode::kUnavailable, "TLS encryption failed: {}", take_tls_error());
+  // The tag covers the other fields.
+  const size_t length = std::to_integer<size_t>(bytes[3]) << 8 | std::to_integer<size_t>(bytes[4]);
+  if (length <= AesGcm::kTagBytes ||
+      kHeaderBytes + length > TlsStream::kMaxRecordBytes + TlsStream::kMaxRecordOverhead) {
+    return make_record_error(fmt::format("a record has the invalid length {}", length));
   }
-  return output.size() - unused_size;
+  return kHeaderBytes + length;
+}
+
+}  // namespace
+
+AesGcm::Nonce TlsStream::Direction::take_nonce() {
+  AesGcm::Nonce nonce = initialization_vector_;
+  const uint64_t sequence_number = secret_.sequence_number++;
+  for (size_t index = 0; index < sizeof(sequence_number); ++index) {
+    nonce[nonce.size() - 1 - index] ^= static_cast<std::byte>(sequence_number >> 8 * index);
+  }
+  return nonce;
+}
+
+void TlsStream::Direction::update_key() {
+  secret_.advance_generation();
+  derive_key();
+}
+
+void TlsStream::Direction::derive_key() {
+  AesGcm::Key key;
+  secret_.derive_bytes("key", key);
+  secret_.derive_bytes("iv", initialization_vector_);
+  cipher_ = create_aes_gcm(key);
+  OPENSSL_cleanse(key.data(), key.size());
+}
+
+TlsStream::TlsStream(const TrafficSecrets& secrets, uint64_t records_per_key)
+    : records_per_key_(records_per_key), sender_(secrets.send), receiver_(secrets.receive) {}
+
+size_t TlsStream::encrypt(std::span<const ByteSpan> parts, std::span<std::byte> output) {
+  size_t size = 0;
+  if (sender_.get_record_count() >= records_per_key_ || is_key_update_requested_) {
+    is_key_update_requested_ = false;
+    constexpr std::array kNoRequest{std::byte{0}};
+    size = write_record(SSL3_RT_HANDSHAKE, {{kKeyUpdatePrefix, kNoRequest}}, output);
+    sender_.update_key();
+  }
+  return size + write_record(SSL3_RT_APPLICATION_DATA, parts, output.subspan(size));
+}
+
+size_t TlsStream::write_record(uint8_t content_type, std::span<const ByteSpan> parts,
+                               std::span<std::byte> output) {
+  absl::InlinedVector<ByteSpan, 8> plaintext(parts.begin(), parts.end());
+  plaintext.push_back(view_bytes(content_type));
+  size_t length = AesGcm::kTagBytes;
+  for (const ByteSpan part : plaintext) {
+    length += part.size();
+  }
+  FLOWDISK_CHECK(length <= kMaxRecordBytes + 1 + AesGcm::kTagBytes &&
+                 kHeaderBytes + length <= output.size());
+  std::ranges::copy(kHeaderPrefix, output.begin());
+  output[3] = static_cast<std::byte>(length >> 8);
+  output[4] = static_cast<std::byte>(length);
+  sender_.get_cipher().encrypt(sender_.take_nonce(), output.first(kHeaderBytes), plaintext,
+                               &output[kHeaderBytes]);
+  return kHeaderBytes + length;
 }
 
 Result<size_t> TlsStream::decrypt(ByteSpan ciphertext, std::span<std::byte> output,
                                   StreamDecoder* decoder) {
-  input_ = ciphertext;
   size_t size = 0;
-  while (!input_.empty()) {
-    const int result = SSL_read(session_.get(), output.data() + size, output.size() - size);
-    if (result > 0 && decoder != nullptr && size == 0) {
-      ByteSpan remainder = output.first(result);
+  while (receive_result_ && !ciphertext.empty()) {
+    const Result<size_t> data_size = read_record(ciphertext, output.subspan(size));
+    if (!data_size) {
+      receive_result_ = std::unexpected(data_size.error());
+    } else if (decoder != nullptr && size == 0) {
+      ByteSpan remainder = output.first(*data_size);
       decoder->consume(remainder);
       size = remainder.size();
       std::memmove(output.data(), remainder.data(), size);
-    } else if (result > 0) {
-      size += result;
-    } else if (!SSL_want_read(session_.get()) || !input_.empty()) {
-      return make_error(ErrorCode::kUnavailable, "TLS decryption failed: {}", take_tls_error());
+    } else {
+      size += *data_size;
     }
   }
+  FLOWDISK_RETURN_IF_ERROR(receive_result_);
   return size;
 }
 
-const BIO_METHOD* TlsStream::get_transport_method() {
-  static const BIO_METHOD* const method = [] {
-    BIO_METHOD* created = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "flowdisk");
-    BIO_meth_set_read_ex(created, read_transport);
-    BIO_meth_set_write_ex(created, write_transport);
-    BIO_meth_set_ctrl(
-        created, [](BIO*, int command, long, void*) -> long { return command == BIO_CTRL_FLUSH; });
-    return created;
-  }();
-  return method;
+Result<ByteSpan> TlsStream::take_record(ByteSpan& ciphertext) {
+  const Result<size_t> size =
+      read_record_size(partial_record_.empty() ? ciphertext : partial_record_);
+  FLOWDISK_RETURN_IF_ERROR(size);
+  const ByteSpan part = take_prefix(ciphertext, *size - partial_record_.size());
+  if (part.size() == *size) {
+    return part;
+  }
+  partial_record_.reserve(*size);
+  partial_record_.insert(partial_record_.end(), part.data(), part.data() + part.size());
+  return *size > kHeaderBytes && partial_record_.size() == *size ? partial_record_ : ByteSpan();
 }
 
-int TlsStream::read_transport(BIO* transport, char* data, size_t size, size_t* read_size) {
-  ByteSpan& input = static_cast<TlsStream*>(BIO_get_data(transport))->input_;
-  BIO_clear_retry_flags(transport);
-  *read_size = std::min(size, input.size());
-  if (*read_size == 0) {
-    BIO_set_retry_read(transport);
+Result<size_t> TlsStream::read_record(ByteSpan& ciphertext, std::span<std::byte> output) {
+  const Result<ByteSpan> taken = take_record(ciphertext);
+  FLOWDISK_RETURN_IF_ERROR(taken);
+  const ByteSpan record = *taken;
+  if (record.empty()) {
     return 0;
   }
-  std::memcpy(data, input.data(), *read_size);
-  input = input.subspan(*read_size);
-  return 1;
+  // `record` may refer to it. An idle connection holds no buffer.
+  const std::vector<std::byte> storage = std::exchange(partial_record_, {});
+  size_t size = record.size() - kHeaderBytes - AesGcm::kTagBytes;
+  FLOWDISK_CHECK(size <= output.size());
+  if (!receiver_.get_cipher().decrypt(receiver_.take_nonce(), record.first(kHeaderBytes),
+                                      record.subspan(kHeaderBytes), output.data())) {
+    return make_record_error("a record has a wrong authentication tag");
+  }
+  // Zeros may pad the record after its content type.
+  uint8_t content_type = 0;
+  while (size > 0 && content_type == 0) {
+    content_type = std::to_integer<uint8_t>(output[--size]);
+  }
+  if (content_type == SSL3_RT_APPLICATION_DATA) {
+    return size;
+  }
+  if (content_type == SSL3_RT_HANDSHAKE) {
+    FLOWDISK_RETURN_IF_ERROR(handle_handshake_record(output.first(size)));
+    return 0;
+  }
+  if (content_type == SSL3_RT_ALERT && size == 2) {
+    return make_record_error(
+        fmt::format("the peer sent the alert '{}'",
+                    SSL_alert_desc_string_long(std::to_integer<int>(output[1]))));
+  }
+  return make_record_error(
+      fmt::format("a record has the unexpected content type {}", content_type));
 }
 
-int TlsStream::write_transport(BIO* transport, const char* data, size_t size,
-                               size_t* written_size) {
-  std::span<std::byte>& output = static_cast<TlsStream*>(BIO_get_data(transport))->output_;
-  if (size > output.size()) {
-    return 0;  // An alert during `decrypt`, which then fails.
+Result<> TlsStream::handle_handshake_record(ByteSpan content) {
+  // No node issues session tickets or requests a certificate after the handshake.
+  if (content.size() != kKeyUpdatePrefix.size() + 1 ||
+      !std::ranges::equal(content.first(kKeyUpdatePrefix.size()), kKeyUpdatePrefix) ||
+      content.back() > std::byte{1}) {
+    return make_record_error("a handshake message follows the handshake, and is no KeyUpdate");
   }
-  std::memcpy(output.data(), data, size);
-  output = output.subspan(size);
-  *written_size = size;
-  return 1;
+  receiver_.update_key();
+  if (content.back() == std::byte{1}) {
+    is_key_update_requested_ = true;
+  }
+  return {};
 }
 
 }  // namespace flowdisk

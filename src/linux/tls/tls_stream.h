@@ -1,57 +1,76 @@
-// The record layer of an established TLS connection, from memory to memory.
+// The record layer of an established TLS 1.3 connection (RFC 8446, section 5), from memory to
+// memory. OpenSSL does the handshake. See journal/tls-record-layer.md.
 #pragma once
 
-#include <openssl/ssl.h>
-
+#include <atomic>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "base/buffer.h"
 #include "base/error.h"
+#include "linux/tls/aes_gcm.h"
+#include "linux/tls/traffic_secrets.h"
 #include "runtime/network.h"
 
 namespace flowdisk {
 
-struct SslDeleter {
-  void operator()(SSL* session) const { SSL_free(session); }
-  void operator()(SSL_CTX* context) const { SSL_CTX_free(context); }
-};
-
-using SslPointer = std::unique_ptr<SSL, SslDeleter>;
-using SslContextPointer = std::unique_ptr<SSL_CTX, SslDeleter>;
-
+/// One thread may encrypt while another decrypts.
 class TlsStream {
  public:
   static constexpr size_t kMaxRecordBytes = 16384;
-  /// Covers a record's header and tag, and a key update before it.
-  static constexpr size_t kMaxRecordOverhead = 128;
+  /// Of the padding, content type, tag and header of a peer's record. Also covers those of an own
+  /// record, and a key update before it.
+  static constexpr size_t kMaxRecordOverhead = 256 + 5;
   /// Half of the 2^24.5 records that RFC 8446, section 5.5, allows for one AES-GCM key.
   static constexpr uint64_t kRecordsPerKey = 1 << 23;
 
-  /// The handshake of `session` has ended, and it has buffered no bytes.
-  explicit TlsStream(SslPointer session, uint64_t records_per_key = kRecordsPerKey);
-  TlsStream(const TlsStream&) = delete;
-  TlsStream& operator=(const TlsStream&) = delete;
+  explicit TlsStream(const TrafficSecrets& secrets, uint64_t records_per_key = kRecordsPerKey);
 
-  /// Writes one record to `output` and returns its size. `plaintext` has 1 to `kMaxRecordBytes`
-  /// bytes, and `output` has `kMaxRecordOverhead` more.
-  Result<size_t> encrypt(ByteSpan plaintext, std::span<std::byte> output);
+  /// Writes one record with the concatenated `parts` to `output`, and returns its size. `parts`
+  /// have 1 to `kMaxRecordBytes` bytes, and `output` has `kMaxRecordOverhead` more.
+  size_t encrypt(std::span<const ByteSpan> parts, std::span<std::byte> output);
   /// Consumes all of `ciphertext` and returns the size of the plaintext of the records that it
-  /// completes. `output` has `kMaxRecordBytes` more bytes than `ciphertext`. An optional `decoder`
-  /// gets each record while that is in the cache, and `output` only the bytes that it leaves.
+  /// completes. `output` has `kMaxRecordBytes + kMaxRecordOverhead` more bytes than `ciphertext`.
+  /// An optional `decoder` gets each record while that is in the cache, and `output` only the bytes
+  /// that it leaves. After an error, every call fails.
   Result<size_t> decrypt(ByteSpan ciphertext, std::span<std::byte> output,
                          StreamDecoder* decoder = nullptr);
 
  private:
-  static const BIO_METHOD* get_transport_method();
-  static int read_transport(BIO* transport, char* data, size_t size, size_t* read_size);
-  static int write_transport(BIO* transport, const char* data, size_t size, size_t* written_size);
+  /// The key and the nonces of one direction.
+  class Direction {
+   public:
+    explicit Direction(const TrafficSecret& secret) : secret_(secret) { derive_key(); }
 
-  SslPointer session_;
-  ByteSpan input_;
-  std::span<std::byte> output_;
+    AesGcm& get_cipher() const { return *cipher_; }
+    uint64_t get_record_count() const { return secret_.sequence_number; }
+    AesGcm::Nonce take_nonce();
+    void update_key();
+
+   private:
+    void derive_key();
+
+    TrafficSecret secret_;
+    AesGcm::Nonce initialization_vector_{};
+    std::unique_ptr<AesGcm> cipher_;
+  };
+
+  size_t write_record(uint8_t content_type, std::span<const ByteSpan> parts,
+                      std::span<std::byte> output);
+  /// Returns the next record, or nothing if `ciphertext` ends before that.
+  Result<ByteSpan> take_record(ByteSpan& ciphertext);
+  /// Consumes at most one record. Returns the size of the data that it has written to `output`.
+  Result<size_t> read_record(ByteSpan& ciphertext, std::span<std::byte> output);
+  Result<> handle_handshake_record(ByteSpan content);
+
   const uint64_t records_per_key_;
-  uint64_t record_count_ = 0;
+  std::atomic<bool> is_key_update_requested_ = false;
+  Direction sender_;
+  Direction receiver_;
+  /// The start of a record that the previous `ciphertext` did not complete.
+  std::vector<std::byte> partial_record_;
+  Result<> receive_result_;
 };
 
 }  // namespace flowdisk

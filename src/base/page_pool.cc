@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/types.h"
-
+#include "base/knob.h"
 namespace flowdisk {
 namespace {
 
@@ -57,7 +57,7 @@ void free_pages(PooledPages* pages) {
 void release_pages(BufferAllocation* allocation) {
   auto* const pages = static_cast<PooledPages*>(allocation);
   Pool& pool = get_pool();
-  if (!kIsRecycling || pool.free_bytes >= kMaxFreeBytes) {
+  if (!kIsRecycling || pool.free_bytes >= get_knob(kPool, kMaxFreeBytes / kMiB) * kMiB) {
     if (++pool.overflow_count % kOverflowsPerTrim == 0) {
       trim_page_pool();
     }

@@ -6,7 +6,7 @@
 
 #include "base/byte_prefix.h"
 #include "frontend/memory_budget.h"
-
+#include "base/knob.h"
 namespace flowdisk::nbd {
 namespace {
 
@@ -221,6 +221,10 @@ void InflightLog::append_output(ByteSpan bytes) {
           output_allocator_->get_offset(block) / kOutputBlockBytes;
     }
     const Buffer& block = output_blocks_.back();
+    if (bytes.size() >= 4096 && get_knob(kNoCopy)) {
+      checkpoint_.output_end += take_prefix(bytes, block.size() - start).size();
+      continue;
+    }
     checkpoint_.output_end += copy_prefix(bytes, {block.data() + start, block.size() - start});
   }
 }

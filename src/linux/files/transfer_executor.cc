@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <system_error>
-
+#include "base/knob.h"
 namespace flowdisk {
 namespace {
 
@@ -106,7 +106,7 @@ bool TransferExecutor::is_loop_overloaded(const Batch& transfers) const {
     batch_duration += transfer->expected_duration_;
   }
   return max_thread_count_ > 0 && batch_duration >= threshold_.batch_duration &&
-         loop_.should_offload(threshold_.utilization);
+         loop_.should_offload(get_knob(threshold_.utilization < 0.7 ? kUtil : kServerUtil, threshold_.utilization * 100) / 100.0);
 }
 
 void TransferExecutor::start_transfer(std::shared_ptr<Transfer> transfer, bool is_loop_overloaded) {
@@ -179,7 +179,7 @@ bool TransferExecutor::try_start_thread() {
 
 void TransferExecutor::wake_thread_if_needed(std::unique_lock<std::mutex>& lock) {
   const bool is_needed = !(queue_.empty() && surplus_queue_.empty()) &&
-                         running_thread_count_ < max_thread_count_ &&
+                         running_thread_count_ < (max_thread_count_ == 3 ? get_knob(kThreads, 3) : max_thread_count_) &&
                          queued_duration_ >= running_thread_count_ * threshold_.batch_duration / 2;
   const bool is_wake_needed = is_needed && running_thread_count_ < threads_.size();
   running_thread_count_ += is_wake_needed;

@@ -17,7 +17,7 @@
 #include "linux/loop/contention_meter.h"
 #include "linux/loop/ring.h"
 #include "linux/loop/timer_heap.h"
-
+#include "base/knob.h"
 namespace flowdisk {
 namespace {
 
@@ -137,7 +137,7 @@ class UringLoop final : public LinuxLoop {
       next_sample_time_ = utilization_time_ + ContentionMeter::kSampleInterval;
       contention_.record_sample(read_thread_times(busy_time_));
     }
-    return min_utilization == 0 || !contention_.is_contended();
+    return min_utilization == 0 || get_knob(kNoContention) || !contention_.is_contended();
   }
 
   Duration get_busy_time() override {

@@ -2,11 +2,13 @@
 
 #include <linux/sockios.h>
 #include <poll.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
 
 #include "linux/loop/ring.h"
 #include "linux/network/socket_address.h"
-
+#include "base/knob.h"
 namespace flowdisk {
 namespace {
 
@@ -91,7 +93,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
         }
         storage = Buffer::copy_from(received->plaintext);
         received->plaintext = storage.span();
-        if (!storage.empty() || !received->may_have_more || batch_count == kOffloadedBatchCount) {
+        if (!storage.empty() || !received->may_have_more || batch_count >= get_knob(kBatches, kOffloadedBatchCount)) {
           return;
         }
       }
@@ -110,9 +112,9 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   struct Sender final : Transfer {
     explicit Sender(Stream& owner) : stream(owner) {}
     bool prepare() override { return stream.prepare_send(); }
-    bool choose_offload(bool is_loop_overloaded) override { return is_loop_overloaded; }
+    bool choose_offload(bool is_loop_overloaded) override { return is_loop_overloaded && !(stream.is_local_ && get_knob(kUnixInline)); }
     void run(TransferBuffers& buffers, bool is_offloaded) override {
-      int batch_count = is_offloaded ? kOffloadedBatchCount : 1;
+      int batch_count = is_offloaded ? get_knob(kBatches, 4) : 1;
       do {
         result = stream.transport_->send(buffers);
       } while (--batch_count > 0 && result == true && stream.transport_->get_unsent_bytes() > 0);
@@ -195,6 +197,9 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     if (is_closed_) {
       return false;
     }
+    if (!is_local_ && std::exchange(cubic_, get_knob(kCubic)) != cubic_) {
+      setsockopt(transport_->get_descriptor(), IPPROTO_TCP, TCP_CONGESTION, cubic_ ? "cubic" : "bbr", cubic_ ? 5 : 3);
+    }
     send_state_ = TransferState::kRunning;
     transport_->refill_from(queue_);
     transport_bytes_ = transport_->get_unsent_bytes();
@@ -247,6 +252,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   size_t transport_bytes_ = 0;
   TransferState receive_state_ = TransferState::kIdle;
   TransferState send_state_ = TransferState::kIdle;
+  int cubic_ = 0;
   uint8_t dscp_ = 0;
   bool is_surplus_ = false;
   bool is_closed_ = false;

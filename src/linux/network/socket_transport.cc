@@ -7,7 +7,7 @@
 
 #include "linux/network/peer_process.h"
 #include "linux/network/socket_address.h"
-
+#include "base/knob.h"
 namespace flowdisk {
 namespace {
 
@@ -19,7 +19,8 @@ constexpr int kUnixSendBufferBytes = 1 * kMiB;
 }  // namespace
 
 EstablishedSocket prepare_unix_socket(FileDescriptor socket, const std::string& path) {
-  setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &kUnixSendBufferBytes, sizeof(int));
+  const int size = get_knob(kSndbuf, kUnixSendBufferBytes);
+  setsockopt(socket.get(), SOL_SOCKET, SO_SNDBUF, &size, sizeof(int));
   const Identity peer{.name = identify_peer_instance(socket.get())};
   return {std::move(socket), nullptr, peer, path};
 }

@@ -110,6 +110,7 @@ class EtcdStore final : public MetadataStore {
         call.method.timeout_count / config_.endpoints.size(), kMaxTimeoutDoublings);
     HttpsRequest request{config_.endpoints[endpoint_index_] + call.method.path, call.body,
                          config_.request_timeout * (1 << doublings)};
+    request.is_idempotent = call.method.is_idempotent;
     const auto decode = call.decode;
     auto on_result = lifetime_.guard(
         [this, call = std::move(call), endpoint_index = endpoint_index_, start = loop_.now()](

@@ -12,7 +12,9 @@
 namespace flowdisk {
 namespace {
 
-constexpr int kIdlePollMilliseconds = 60'000;
+constexpr Duration kIdlePollInterval = 60s;
+/// For how long a transfer continues after its timeout.
+constexpr Duration kLingerTime = 8s;
 constexpr long kMaxConnectionsPerServer = 16;
 constexpr long kMaxCachedConnections = 32;
 
@@ -57,9 +59,17 @@ struct HttpsClient::Transfer {
                                                            : CURL_PREREQFUNC_OK;
   }
 
+  static int handle_socket(void* self, curl_socket_t, curlsocktype) {
+    static_cast<Transfer*>(self)->has_opened_socket = true;
+    return CURL_SOCKOPT_OK;
+  }
+
   CURL* handle = nullptr;
+  bool has_opened_socket = false;
   HttpsRequest request;
   HttpsResponse response;
+  /// Empty once the timeout has been reported.
+  std::optional<Time> deadline;
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> resolve_entries{nullptr,
                                                                               curl_slist_free_all};
   std::array<char, CURL_ERROR_SIZE> error{};
@@ -135,9 +145,9 @@ void HttpsClient::run() {
     while (const CURLMsg* message = curl_multi_info_read(multi_, &count)) {
       finish_transfer(message->easy_handle, message->data.result);
     }
-    curl_multi_poll(multi_, nullptr, 0,
-                    waiting_requests.empty() ? kIdlePollMilliseconds : kNamePollInterval / 1ms,
-                    nullptr);
+    const Duration delay = std::min(
+        report_timeouts(), waiting_requests.empty() ? kIdlePollInterval : kNamePollInterval);
+    curl_multi_poll(multi_, nullptr, 0, static_cast<int>(delay / 1ms) + 1, nullptr);
   }
 }
 
@@ -174,6 +184,7 @@ void HttpsClient::start_transfer(HttpsRequest request, const std::string& resolv
   Transfer& transfer = *(transfers_[handle] = std::make_unique<Transfer>());
   transfer.handle = handle;
   transfer.request = std::move(request);
+  transfer.deadline = std::chrono::steady_clock::now() + transfer.request.timeout;
   curl_easy_setopt(handle, CURLOPT_URL, transfer.request.url.c_str());
   if (!resolve_entry.empty()) {
     transfer.resolve_entries.reset(curl_slist_append(nullptr, resolve_entry.c_str()));
@@ -187,7 +198,7 @@ void HttpsClient::start_transfer(HttpsRequest request, const std::string& resolv
   curl_easy_setopt(handle, CURLOPT_POSTFIELDS, transfer.request.body.c_str());
   curl_easy_setopt(handle, CURLOPT_CUSTOMREQUEST, transfer.request.method.c_str());
   curl_easy_setopt(handle, CURLOPT_CONNECTTIMEOUT_MS, long{transfer.request.connect_timeout / 1ms});
-  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, long{transfer.request.timeout / 1ms});
+  curl_easy_setopt(handle, CURLOPT_TIMEOUT_MS, long{(transfer.request.timeout + kLingerTime) / 1ms});
   curl_easy_setopt(handle, CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
   set_credentials(handle);
   curl_easy_setopt(handle, CURLOPT_ERRORBUFFER, transfer.error.data());
@@ -195,6 +206,8 @@ void HttpsClient::start_transfer(HttpsRequest request, const std::string& resolv
   curl_easy_setopt(handle, CURLOPT_WRITEDATA, &transfer.response);
   curl_easy_setopt(handle, CURLOPT_PREREQFUNCTION, Transfer::handle_connected);
   curl_easy_setopt(handle, CURLOPT_PREREQDATA, &transfer);
+  curl_easy_setopt(handle, CURLOPT_SOCKOPTFUNCTION, Transfer::handle_socket);
+  curl_easy_setopt(handle, CURLOPT_SOCKOPTDATA, &transfer);
   if (transfer.request.is_probe) {
     curl_easy_setopt(handle, CURLOPT_FRESH_CONNECT, 1L);
     curl_easy_setopt(handle, CURLOPT_FORBID_REUSE, 1L);
@@ -236,7 +249,33 @@ void HttpsClient::finish_transfer(CURL* handle, CURLcode result) {
   }
   curl_multi_remove_handle(multi_, handle);
   curl_easy_cleanup(handle);
-  transfer->request.on_done(std::move(response));
+  if (transfer->deadline) {
+    transfer->request.on_done(std::move(response));
+  }
+}
+
+Duration HttpsClient::report_timeouts() {
+  const Time now = std::chrono::steady_clock::now();
+  Duration delay = Duration::max();
+  for (auto next = transfers_.begin(); next != transfers_.end();) {
+    Transfer& transfer = *next++->second;
+    if (transfer.deadline.value_or(Time::max()) > now) {
+      delay = std::min(delay, transfer.deadline.value_or(Time::max()) - now);
+      continue;
+    }
+    transfer.deadline.reset();
+    HttpsResponse response{
+        .body = fmt::format("the request timed out after {} ms", transfer.request.timeout / 1ms),
+        .was_sent = transfer.response.was_sent,
+        .has_timed_out = true,
+        .certificate_expiry = transfer.response.certificate_expiry};
+    auto on_done = std::move(transfer.request.on_done);
+    if (!response.was_sent && !(transfer.has_opened_socket && transfer.request.is_idempotent)) {
+      finish_transfer(transfer.handle, CURLE_OPERATION_TIMEDOUT);
+    }
+    on_done(std::move(response));
+  }
+  return delay;
 }
 
 }  // namespace flowdisk

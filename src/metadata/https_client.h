@@ -39,9 +39,12 @@ struct HttpsRequest {
   Duration connect_timeout{};
   /// Uses a connection of its own, which shows the server's present certificate.
   bool is_probe = false;
+  /// The server may get the request even after `on_done` has reported a timeout.
+  bool is_idempotent = false;
 };
 
-/// Sends each request at most once.
+/// Sends each request at most once. A request that has timed out keeps its connection for a while:
+/// closing it would add a handshake to the work of a busy server. See journal/pool-restart.md.
 class HttpsClient {
  public:
   HttpsClient(TlsFiles tls, const std::vector<std::string>& headers);
@@ -62,6 +65,8 @@ class HttpsClient {
   void start_transfer(HttpsRequest request, const std::string& resolve_entry);
   void set_credentials(CURL* handle);
   void finish_transfer(CURL* handle, CURLcode result);
+  /// Reports the transfers that have timed out. Returns the time until the next timeout.
+  Duration report_timeouts();
 
   CertificateFiles credentials_;
   Time next_reload_time_;

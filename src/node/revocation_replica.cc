@@ -36,7 +36,14 @@ RevocationReplica::RevocationReplica(LinuxLoop& loop, const NodeConfig& config,
   load_file();
   get_or_throw(list_->check_key(own_key_));
   if (metadata_) {
-    list_->merge_known_owners({own_key_.owner});
+    // One write then records them all. With a write per node, each would conflict with the others.
+    std::set<KeyOwner> owners{own_key_.owner};
+    for (const NodeRole role : {NodeRole::kServer, NodeRole::kCoordinator, NodeRole::kManager}) {
+      for (const NodeEntry* node : config.cluster.list_nodes(role)) {
+        owners.insert({std::string(get_role_name(role)), node->name});
+      }
+    }
+    list_->merge_known_owners(std::move(owners));
     store_.emplace(*metadata_, *list_);
   }
   tick_timer_.start_soon();

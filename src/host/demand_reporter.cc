@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "qos/control_periods.h"
+#include "runtime/tick_time.h"
 
 namespace flowdisk::host {
 namespace {
@@ -41,7 +42,8 @@ void DemandReporter::check_idle_host() {
   if (describe_servers().SerializeAsString() != reported_server_states_) {
     request_report(/*is_urgent=*/true);
   } else {
-    idle_timer_.start_after(kIdleCheckPeriod);
+    idle_timer_.start_at(
+        compute_next_tick(context_.loop.now(), kIdleCheckPeriod, context_.host_name));
   }
 }
 

@@ -53,11 +53,12 @@ class Agent final : public HostAgent {
                  .dispatcher = *dispatcher_,
                  .manager = *manager_,
                  .store = store_,
+                 .host_name = name_,
                  .socket_directory = std::move(config.socket_directory),
                  .is_process_running = std::move(config.is_process_running),
                  .guest_links = std::move(config.guest_links),
                  .describe_process = std::move(config.describe_process)},
-        handover_(context_, name_, std::move(config.replay_log.on_final_records_unneeded)),
+        handover_(context_, std::move(config.replay_log.on_final_records_unneeded)),
         restore_timer_(loop, [this] {
           if (const Result<> result = restore_state(); !result) {
             on_fatal_error_(result.error());

@@ -23,6 +23,7 @@ struct HostContext {
   Dispatcher& dispatcher;
   ManagerLink& manager;
   StateStore& store;
+  std::string host_name;
   std::string socket_directory;
   /// See `HostConfig` for these three.
   Callback<bool(const std::string&)> is_process_running;

@@ -6,6 +6,7 @@
 #include "protocol/lease.h"
 #include "protocol/write_replay.h"
 #include "replication/replay_log.h"
+#include "runtime/tick_time.h"
 
 namespace flowdisk::host {
 namespace {
@@ -18,11 +19,10 @@ static_assert(4 * kTickInterval <= kReadLeaseWait);
 
 }  // namespace
 
-ReplayHandover::ReplayHandover(HostContext& context, std::string host_name,
+ReplayHandover::ReplayHandover(HostContext& context,
                                std::function<void()> on_final_records_unneeded)
     : context_(context),
       log_(context.pool.get_replay_log()),
-      host_name_(std::move(host_name)),
       on_final_records_unneeded_(std::move(on_final_records_unneeded)) {
   if (log_ != nullptr) {
     tick_timer_.start_after(kTickInterval);
@@ -211,7 +211,7 @@ void ReplayHandover::import_batch(const pb::ReleasedWrites& batch) {
     return;
   }
   log_->import_writes(batch.disk(), batch.attach_epoch(), batch.records(),
-                      batch.source_host() == host_name_);
+                      batch.source_host() == context_.host_name);
   // The attachment follows. An earlier acknowledgement must not remove these writes before that.
   reports_.erase(batch.disk());
   // A predecessor that could not drain reports while the session waits for its leases.
@@ -220,7 +220,7 @@ void ReplayHandover::import_batch(const pb::ReleasedWrites& batch) {
 }
 
 void ReplayHandover::handle_tick() {
-  tick_timer_.start_after(kTickInterval);
+  tick_timer_.start_at(compute_next_tick(context_.loop.now(), kTickInterval, context_.host_name));
   log_->restore_persistent_copies();
   probe_servers();
   report_writes();

@@ -16,8 +16,7 @@ namespace flowdisk::host {
 class ReplayHandover {
  public:
   /// See `ReplayLogConfig` for `on_final_records_unneeded`.
-  ReplayHandover(HostContext& context, std::string host_name,
-                 std::function<void()> on_final_records_unneeded);
+  ReplayHandover(HostContext& context, std::function<void()> on_final_records_unneeded);
 
   /// Returns all records.
   std::string encode_log() const;
@@ -63,7 +62,6 @@ class ReplayHandover {
 
   HostContext& context_;
   ReplayLog* const log_;
-  const std::string host_name_;
   std::function<void()> on_final_records_unneeded_;
   absl::btree_map<DiskId, Attachment> attachments_;
   /// Includes each disk that has logged writes and that this host does not own.

@@ -42,6 +42,7 @@
 #include "node/replay_log_storage.h"
 #include "node/revocation_replica.h"
 #include "node/socket_guard.h"
+#include "runtime/tick_time.h"
 #include "server/storage_server.h"
 #include "store/format.h"
 
@@ -296,7 +297,7 @@ class NodeProcess {
                           .describe_process = describe_process},
                          [this](const Error& error) { stop_with_error(error); });
     Timer directory_timer(*loop_, [&] {
-      directory_timer.start_after(1s);
+      directory_timer.start_at(compute_next_tick(loop_->now(), 1s, self_.name));
       try {
         create_socket_directory();
       } catch (const Failure& failure) {
@@ -306,7 +307,8 @@ class NodeProcess {
     });
     directory_timer.start_after(1s);
     Timer heartbeat_timer(*loop_, [&] {
-      heartbeat_timer.start_after(kAgentHeartbeatInterval);
+      heartbeat_timer.start_at(
+          compute_next_tick(loop_->now(), kAgentHeartbeatInterval, self_.name));
       ++*heartbeats_;
     });
     heartbeat_timer.start_after(0s);
@@ -401,7 +403,7 @@ class NodeProcess {
 
   void check_unix_clients() {
     socket_guard_->remove_closed_clients();
-    socket_guard_timer_->start_after(1s);
+    socket_guard_timer_->start_at(compute_next_tick(loop_->now(), 1s, self_.name));
   }
 
   bool admit_unix_client(const std::string& path, int socket) {

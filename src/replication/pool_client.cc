@@ -239,7 +239,7 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
   uint64_t pool_id_ = 0;
   ConnectionLimiter limiter_;
   PoolView pool_;
-  RouteMonitor monitor_{pool_};
+  RouteMonitor monitor_{pool_, config_.host_name};
   ForwarderSelector forwarders_{config_, pool_};
   /// The map epoch of each server's latest reply.
   std::vector<Epoch> server_epochs_;

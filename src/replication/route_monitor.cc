@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "placement/pool_version.h"
+#include "runtime/tick_time.h"
 
 namespace flowdisk {
 namespace {
@@ -29,12 +30,13 @@ void rotate_links(const PoolView& pool, size_t& index, size_t count,
 
 }  // namespace
 
-RouteMonitor::RouteMonitor(const PoolView& pool) : pool_(pool) {
+RouteMonitor::RouteMonitor(const PoolView& pool, std::string_view host_name)
+    : pool_(pool), host_name_(host_name) {
   rotation_timer_.start_after(pool_.loop.generate_jitter(kRotationInterval));
 }
 
 void RouteMonitor::run_rotation_step() {
-  rotation_timer_.start_after(kRotationInterval);
+  rotation_timer_.start_at(compute_next_tick(pool_.loop.now(), kRotationInterval, host_name_));
   rotate_links(pool_, ping_index_, 1,
                [](RouteSet& routes) { return routes.ping_oldest_route(kAnswerLifetime); });
   rotate_links(pool_, standby_index_, 1, [](RouteSet& routes) { return routes.open_standby(); });

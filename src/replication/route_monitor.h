@@ -10,8 +10,8 @@ namespace flowdisk {
 
 class RouteMonitor {
  public:
-  /// `pool` outlives the monitor.
-  explicit RouteMonitor(const PoolView& pool);
+  /// Both arguments outlive the monitor.
+  RouteMonitor(const PoolView& pool, std::string_view host_name);
 
   /// A network or forwarder usually fails for all servers at once, and its timeouts must not run
   /// one after another. Finds out whether the first hop of `route` has failed, and if so pings all
@@ -25,6 +25,7 @@ class RouteMonitor {
   void send_periodic_pings();
 
   const PoolView& pool_;
+  const std::string_view host_name_;
   /// The next links of the rotations.
   size_t ping_index_ = pool_.loop.generate_random() % (1 << 16);
   size_t standby_index_ = ping_index_;

@@ -4,6 +4,8 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <filesystem>
+#include <set>
 
 #include "unit/linux/loop_fixture.h"
 
@@ -127,6 +129,28 @@ TEST_F(EtcdStoreTest, ReportsUnknownOutcomeWhileEtcdIsPaused) {
   EXPECT_EQ(commit_transaction({{}, {{"key", "value"}}}).error().code, ErrorCode::kUnavailable);
   kill(process_id, SIGCONT);
   run_until([this] { return read_range({"key"}).has_value(); });
+}
+
+std::set<std::string> list_open_sockets() {
+  std::set<std::string> sockets;
+  for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd")) {
+    std::error_code error;
+    if (std::string target = std::filesystem::read_symlink(entry, error);
+        target.starts_with("socket:")) {
+      sockets.insert(std::move(target));
+    }
+  }
+  return sockets;
+}
+
+TEST_F(EtcdStoreTest, KeepsTheConnectionOfARequestThatHasTimedOut) {
+  create_store({endpoint}, 200ms);
+  run_until([this] { return read_range({"key"}).has_value(); });
+  kill(process_id, SIGSTOP);
+  waitpid(process_id, nullptr, WUNTRACED);
+  const std::set<std::string> sockets = list_open_sockets();
+  EXPECT_EQ(read_range({"key"}).error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(list_open_sockets(), sockets);
 }
 
 TEST_F(EtcdStoreTest, RefusesServerOfAnotherAuthority) {

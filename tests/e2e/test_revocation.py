@@ -7,6 +7,7 @@ import ssl
 import pytest
 from local_cluster import connect_tls, wait_until
 from mock_manager import replace_first_manager
+from stored_metadata import call_etcd, read_keys
 from verified_workload import VerifiedWorkload, verify_contents, write_random_contents
 from wire_client import WireClient
 
@@ -380,3 +381,13 @@ def test_removal_while_the_pool_is_down_is_revoked_by_the_next_generation(start_
     assert "the keys of host 'host-1' are not revoked" in result.stderr
     cluster.control("up")
     wait_until(lambda: count_accepting_nodes(cluster, context) == 0, "refusal")
+
+
+def test_one_write_records_the_names_of_all_etcd_clients(start_cluster):
+    cluster = start_cluster(servers=2, managers=1, coordinators=1, etcd=1)
+    key_range = (b"/flowdisk/revoked-keys/", b"/flowdisk/revoked-keys0")
+    cluster.control("kill", "server-0", "server-1", "manager-0", "coordinator-0")
+    call_etcd(cluster, "deleterange", key=key_range[0], range_end=key_range[1])
+    cluster.control("start", "server-0")
+    (value,) = wait_until(lambda: read_keys(cluster, *key_range), "the list is stored").values()
+    assert all(name in value for name in (b"server-1", b"manager-0", b"coordinator-0"))

@@ -162,6 +162,10 @@ class NodeProcess {
     }
     if (self_.role == NodeRole::kHost) {
       network_config.offload_threshold = kHostOffloadThreshold;
+      if (getenv("OLDIO")) {
+        network_config.offload_threshold = {.utilization = 0.97, .transfer_duration = 120us};
+        network_config.io_thread_count = get_default_io_thread_count();
+      }
     }
     if (self_.has_group_access) {
       socket_guard_.emplace(geteuid(), self_.socket_directory);

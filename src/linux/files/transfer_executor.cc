@@ -113,7 +113,9 @@ void TransferExecutor::start_transfer(std::shared_ptr<Transfer> transfer, bool i
   if (!transfer->prepare()) {
     return;
   }
-  if (transfer->choose_offload(is_loop_overloaded && ensure_first_thread())) {
+  if (transfer->choose_offload(is_loop_overloaded &&
+                               transfer->expected_duration_ >= threshold_.transfer_duration &&
+                               ensure_first_thread())) {
     offloaded_batch_.push_back(std::move(transfer));
   } else {
     run_transfer(*transfer, *buffers_, false);

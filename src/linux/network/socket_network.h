@@ -18,11 +18,13 @@ class SocketHolder;
 /// Returns the number of cores that this thread may use besides its own, up to 7.
 uint32_t get_default_io_thread_count();
 
-/// The receives or the sends of one loop iteration go to the I/O threads when both values are
+/// The receives or the sends of one loop iteration go to the I/O threads when all values are
 /// reached. See journal/io-threads.md.
 struct OffloadThreshold {
   Duration batch_duration = 100us;
   double utilization = 0.8;
+  /// Applies to each receive or send by itself.
+  Duration transfer_duration = 0us;
 };
 
 struct NetworkConfig {

@@ -19,6 +19,9 @@ namespace {
 constexpr size_t kPageEntryCount = 1000;
 constexpr size_t kMaxPendingCalls = 1024;
 constexpr uint32_t kMaxTimeoutDoublings = 3;
+/// For reads, until the first fast response. When a whole pool starts, the first handshakes are
+/// slow, and each timeout would add one with the next endpoint.
+constexpr uint32_t kInitialTimeoutDoublings = 2;
 constexpr Duration kRefusalLogInterval = 60s;
 
 /// One kind of request.
@@ -187,7 +190,8 @@ class EtcdStore final : public MetadataStore {
   const EtcdConfig config_;
   size_t endpoint_index_;
   size_t pending_call_count_ = 0;
-  Method range_method_{"/v3/kv/range", true};
+  Method range_method_{"/v3/kv/range", true,
+                       kInitialTimeoutDoublings* static_cast<uint32_t>(config_.endpoints.size())};
   Method transaction_method_{"/v3/kv/txn", false};
   /// By error message.
   std::map<std::string, Time> log_times_;

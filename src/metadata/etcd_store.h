@@ -15,7 +15,8 @@ struct EtcdConfig {
   /// "https://host:port". Each member's certificate must be valid for its `host`.
   std::vector<std::string> endpoints;
   TlsFiles tls;
-  /// Bounds one HTTP request. The next request after a failure goes to the next endpoint.
+  /// Bounds one HTTP request, once etcd has answered one within this time. The next request after a
+  /// failure goes to the next endpoint.
   Duration request_timeout = 500ms;
 };
 

@@ -135,6 +135,13 @@ TEST_F(EtcdStoreTest, ReportsUnknownOutcomeWhileEtcdIsPaused) {
   run_until([this] { return read_range({"key"}).has_value(); });
 }
 
+TEST_F(EtcdStoreTest, GivesTheFirstReadALongerTimeout) {
+  kill(process_id, SIGSTOP);
+  waitpid(process_id, nullptr, WUNTRACED);
+  create_store({endpoint}, 50ms);
+  EXPECT_TRUE(read_range({"key"}).error().message.ends_with("timed out after 200 ms"));
+}
+
 TEST_F(EtcdStoreTest, RefusesServerOfAnotherAuthority) {
   client_tls.ca_file = issue_certificate("manager", "manager-1", "other-ca").ca_file;
   create_store({endpoint});

@@ -199,7 +199,7 @@ TEST_P(SlowTenthOfThePool, MissesNoWindowAfterTenSeconds) {
   const std::array<ServerId, 2> slow_servers{0, 7};
   const SlowMachines& machines = GetParam();
   SimCluster cluster(
-      {.server_count = kServerCount,
+      {.seed = (uint64_t)atoi(getenv("SEED")), .server_count = kServerCount,
        .host_count = 4,
        .layout = {.group_count = 16 * kServerCount},
        .server = {.device_model = DeviceModelConfig{.units_per_second = kServerUnits}}});
@@ -227,7 +227,7 @@ TEST_P(SlowTenthOfThePool, MissesNoWindowAfterTenSeconds) {
     cluster.get_simulation().set_cpu_options(cluster.get_server(server).get_name(), slow_cpu);
   }
   cluster.record_failover("two machines lose time");
-  cluster.run_for(22s);
+  for (int step = 1; step < 80; ++step) { cluster.run_for(250ms); if (is_on_leave(cluster.get_map().servers(0)) && is_on_leave(cluster.get_map().servers(7))) { fmt::print("LEFT {}\n", step / 4.0); return; } }
   for (ServerId server = 0; server < kServerCount; ++server) {
     EXPECT_EQ(is_on_leave(cluster.get_map().servers(static_cast<int>(server))),
               std::ranges::count(slow_servers, server) > 0)

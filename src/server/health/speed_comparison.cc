@@ -244,8 +244,11 @@ std::optional<Slowness> diagnose_lateness(const pb::SpeedReport& own, const pb::
   if (own.current().requests() == 0) {
     return std::nullopt;
   }
+  // After each pause the server catches up, and does more work than its peers. That explains late
+  // timers only if the work keeps its loop busy.
   if (delays.pause_wait_seconds > to_seconds(kMaxPauseWait) && has_frequent_pauses(own, peers) &&
-      get_latency(peers) < to_seconds(kLateProbeLatency) && has_work_below(kEqualWriteFactor)) {
+      get_latency(peers) < to_seconds(kLateProbeLatency) &&
+      (delays.cpu_share < kStarvedCpuShare || has_work_below(kEqualWriteFactor))) {
     // The long iterations of a busy loop look like pauses, but shrink with the load.
     return Slowness{
         .reason = fmt::format("its CPU is too slow: the process is paused for {:.0f}% of the time",

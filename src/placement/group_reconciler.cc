@@ -204,6 +204,15 @@ bool may_restore_writes(const pb::ClusterMap& map, const pb::Group& group) {
          has_down_server(map) || !group.uncompared_servers().empty();
 }
 
+/// Returns true if each full copy is on a slow server that waits to leave the group. Only a rebuild
+/// lets it.
+bool has_only_departing_copies(const pb::ClusterMap& map, GroupId index) {
+  return std::ranges::all_of(
+      map.groups(static_cast<int>(index)).members(), [&](const pb::Member& member) {
+        return !is_full_copy(member) || is_departing_from(map, index, member.server());
+      });
+}
+
 void add_substitutes(pb::ClusterMap& map) {
   PlacementLoad load = count_members(map);
   for (int index = 0; index < map.groups_size(); ++index) {
@@ -257,7 +266,8 @@ void reconcile_groups(const pb::ClusterMap& previous, pb::ClusterMap& next) {
       group.clear_unused_epoch();
     }
     drop_redundant_holdings(group);
-    if (group.has_absent_server() && !can_continue_leave(next, group)) {
+    if (group.has_absent_server() &&
+        (!can_continue_leave(next, group) || has_only_departing_copies(next, index))) {
       group.clear_absent_server();
     }
     update_uncompared_servers(next, group);

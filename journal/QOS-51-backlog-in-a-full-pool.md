@@ -1,6 +1,6 @@
-# QOS-51: a disk with a backlog stays last at the devices (open)
+# QOS-51: a disk with a backlog stayed last at the devices
 
-`SlowTenthOfThePool/LongPauses` fails at its own seed at commit 9fa143d9: one disk misses 2 of 70 windows, at 99.96%, 12 s after both slow servers went on leave. The other 18 servers carry 89.7% of their capacity.
+`SlowTenthOfThePool/LongPauses` failed at its own seed at commit 9fa143d9: one disk misses 2 of 70 windows, at 99.96%, 12 s after both slow servers went on leave. The other 18 servers carry 89.7% of their capacity.
 
 ## A wrong diagnosis
 
@@ -12,10 +12,21 @@ The same disk then missed 14 windows. At 22 and 23 other seeds, one missed with 
 The disk has a backlog from the exempt period, and 8 requests in flight. With the change above, its mean latency stays at 14 to 15 ms, which is its bound, while the pool's is 8 ms.
 The deadline lag that its host hears grows from 15 to 260 ms in 7 s. The disk's own clock is about that far back, but a paced disk with credit gets a deadline 50 ms earlier still, and goes first at every device.
 
-| Experiment, from 12 s on with the same earlier history | Result |
-| --- | --- |
-| A fall of the lag takes no credit, down to 200 ms | 12 windows missed instead of 14 |
-| Hosts ignore 150 ms of the lag | worse: three disks of another host fall to 94% |
-| On the unchanged code, a deadline is never earlier than the lag or 50 ms | worse: disks of that host fall to 95% |
+The lag is the age of the waiting disk's own deadlines, so it follows that disk's clock, and the disk never moves ahead.
 
-The last one passes the test if it applies from the start, but that changes the whole history, so it is no evidence. Hosts hear different lags, and then rank their disks differently; that was not examined.
+## Options
+
+Each was switched on after the same first 125,000 fragments, at the two seeds that failed. The figures are the worst disk's median latency 21 s after the start, which measures its backlog.
+
+| Option | Seed 1 | Seed 103 | Windows |
+| --- | --- | --- | --- |
+| none | 121 ms | 309 ms | both miss |
+| A flow that falls behind with a full queue gets the earliest deadline, below a lag of 500 ms (commit 1ca71fbf) | 13 ms | 73 ms | all met |
+| No deadline is earlier than the lag, or than 50 ms without one (commit 8b832280) | 8 ms | 171 ms | all met |
+
+Both break the proportional shrink at the onset of an overload: `SlowQosOverload` fails at 200% with the first, and at 120 and 200% with the second. Limiting the second to lags below 500 ms still failed at 200%.
+Flows with full queues need the 50 ms beyond the lag, because the reported lag trails the real one.
+
+**Chosen:** the second option, only for flows with free slots. It has no new constant, and changes nothing without a lag. `SlowTenthOfThePool` and `SlowQosOverload` pass with it. This form did not run after an identical history, or at other seeds.
+
+**A failed experiment:** the first switches used each host's own clock, which has a random offset. Hosts then ran different rules, the disks of one fell to 95%, and the second option looked harmful.

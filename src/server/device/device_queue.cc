@@ -382,13 +382,15 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     const double read_capacity = estimator_.get_read_capacity();
     scheduler_.set_write_cost(estimator_.get_write_cost());
     // The scheduler's own floor is a fraction of the present speed. Overdue jobs also get the part
-    // of it that a slow device has lost.
+    // of it that a slow device has lost, on top of the critical rate too.
+    const double lost_floor =
+        std::clamp(kFloorFraction * (peak_capacity - capacity), 0.0, capacity / 4);
     scheduler_.set_guaranteed_rates(
         {.light = kLightFraction * read_capacity,
          .rebuild =
              (is_awaiting_eviction_ ? kEvacuationFraction : kFloorFraction / 2) * read_capacity,
-         .overdue = std::clamp(kFloorFraction * (peak_capacity - capacity), 0.0, capacity / 4),
-         .critical = kCriticalFraction * capacity});
+         .overdue = lost_floor,
+         .critical = kCriticalFraction * capacity + lost_floor});
     gate_.get_budget().set_nominal_rate(capacity / 2);
     store_window_.set_capacity(capacity, peak_capacity);
     if (model_) {

@@ -144,8 +144,26 @@ bool FaultInjector::roll_back_without_partner(absl::FunctionRef<void()> run_oper
   }
   std::ranges::for_each(guests_, &Guest::start_workload);
   cluster_.run_for(2s);
-  const pb::Group group = random_.choose_element(cluster_.get_map().groups());
-  const int member_index = random_.generate_bool(0.5) ? 0 : 1;
+  ServerNode& absent = choose_server();
+  if (cluster_.get_servers().size() >= 4) {
+    absent.crash();
+    cluster_.run_for(3s);
+    if (!cluster_.wait_until_replicated(60s)) {
+      absent.start();
+      return false;
+    }
+  }
+  pb::Group group = random_.choose_element(cluster_.get_map().groups());
+  for (int i = 0; i < 20 && is_home_server(group, group.members(0).server()) &&
+                  is_home_server(group, group.members(1).server());
+       ++i) {
+    group = random_.choose_element(cluster_.get_map().groups());
+  }
+  cluster_.run_for(1s);
+  for (const ServerNode* node : cluster_.get_servers()) {
+    cluster_.get_network().block_both_ways({node->get_name(), SimMetadata::kMachine});
+  }
+  const int member_index = is_home_server(group, group.members(0).server()) ? 0 : 1;
   ServerNode& server = cluster_.get_server(group.members(member_index).server());
   ServerNode& partner = cluster_.get_server(group.members(1 - member_index).server());
   const auto submit_bursts = [this](Duration duration) {
@@ -166,10 +184,10 @@ bool FaultInjector::roll_back_without_partner(absl::FunctionRef<void()> run_oper
   run_operations();
   std::vector<Session> sessions;
   std::ranges::transform(guests_, std::back_inserter(sessions), get_session);
-  rollback_period_ = {std::max(image_time, get_recorded_time()),
-                      cluster_.get_simulation().get_elapsed()};
+  rollback_period_ = {image_time, cluster_.get_simulation().get_elapsed()};
   is_verifying_image_ = replace_device(server, image);
   cut_pool_power();
+  cluster_.get_network().heal_all();
   if (random_.generate_bool(0.3)) {
     crash_any_host();
   }
@@ -190,13 +208,20 @@ bool FaultInjector::roll_back_without_partner(absl::FunctionRef<void()> run_oper
     guest.get_disk().read_range({0, guest.get_disk().get_size()}, 1s);
   }
   run_operations();
+  cluster_.run_for(10s);
   if (random_.generate_bool(0.5)) {
     std::ranges::for_each(guests_, &Guest::start_workload);
   }
 
   spdlog::info("{} starts", partner.get_name());
   partner.start();
-  if (cluster_.wait_until([&] { return partner.is_serving() && is_pool_balanced(); }, 200s)) {
+  if (cluster_.wait_until(
+          [&] {
+            return partner.is_serving() && is_pool_balanced() &&
+                   std::ranges::all_of(cluster_.get_map().groups(),
+                                       [](auto& g) { return g.uncompared_servers().empty(); });
+          },
+          200s)) {
     for (size_t index = 0; index < guests_.size(); ++index) {
       if (get_session(guests_[index]) == sessions[index]) {
         excuses_.end_rollback(guests_[index].get_disk(), rollback_period_.second);

@@ -157,7 +157,7 @@ class SeedRun {
       check_final_contents();
     }
     check_safety();
-    if (filler_ == nullptr && result_.violations.empty() && random_.generate_bool(0.2) &&
+    if (filler_ == nullptr && result_.violations.empty() &&
         injector_->roll_back_without_partner([this] {
           if (snapshots_ && random_.generate_bool(0.6)) {
             run_snapshot_operations();

@@ -57,9 +57,11 @@ Duration find_typical_delay(const std::vector<DueTotals>& totals) {
   return delays[(delays.size() - 1) / 2];
 }
 
-/// Late jobs with a skew level cause no lag.
-bool has_late_jobs(const ServerLoad& load) {
-  return load.deadline_lag_ms > 0 || load.urgent_backlog.get_value() >= kLagResolution;
+/// Late jobs with a skew level cause no lag, and shallow queues can fill a device without a
+/// backlog.
+bool is_device_overloaded(const ServerLoad& load) {
+  return load.deadline_lag_ms > 0 || load.urgent_backlog.get_value() >= kLagResolution ||
+         load.reserved_permille > 1000 * kMaxReservedFraction;
 }
 
 /// Each period counts with its mean latency, so that a brief incident outweighs the time around it.
@@ -245,11 +247,11 @@ Diagnosis CauseAnalyzer::diagnose_periods(bool has_overlaps) const {
 // rest.
 Diagnosis CauseAnalyzer::diagnose_devices(const std::vector<DueTotals>& totals) const {
   std::vector<ServerId> servers;
-  bool is_late = false;
+  bool is_overloaded = false;
   for (ServerId server = 0; server < totals.size(); ++server) {
     if (totals[server].count > 0) {
       servers.push_back(server);
-      is_late |= has_late_jobs(pool_.get_server_state(server).load);
+      is_overloaded |= is_device_overloaded(pool_.get_server_state(server).load);
     }
   }
   std::ranges::sort(servers, std::greater(),
@@ -280,7 +282,7 @@ Diagnosis CauseAnalyzer::diagnose_devices(const std::vector<DueTotals>& totals) 
     return {is_starved ? pb::CAUSE_SERVER_CPU : pb::CAUSE_SLOW_SERVER,
             pool_.get_map()->servers(slowest).name()};
   }
-  return {is_late ? pb::CAUSE_OVERCOMMITTED : pb::CAUSE_QUEUE_DEPTH};
+  return {is_overloaded ? pb::CAUSE_OVERCOMMITTED : pb::CAUSE_QUEUE_DEPTH};
 }
 
 Diagnosis CauseAnalyzer::diagnose_failover(Time now) const {

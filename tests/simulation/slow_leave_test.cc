@@ -241,16 +241,7 @@ INSTANTIATE_TEST_SUITE_P(
     [](const auto& info) { return info.param.name; });
 
 TEST_P(SlowTenthOfThePool, MissesNoWindowAfterTenSeconds) {
-  const std::vector<std::string> violations = run_with_slow_machines(GetParam(), 1);
-  if (GetParam().name != std::string_view(kLongPauses.name)) {
-    EXPECT_THAT(violations, IsEmpty());
-    return;
-  }
-  // The open bug costs one disk under 1% of its reservation. Any other violation fails the test.
-  EXPECT_LE(violations.size(), 1);
-  EXPECT_THAT(violations,
-              testing::Each(testing::HasSubstr("miss the reservation, with a share of 0.99")));
-  expect_unless_open_bug("QOS-51", violations, IsEmpty());
+  EXPECT_THAT(run_with_slow_machines(GetParam(), 1), IsEmpty());
 }
 
 TEST(SlowLeave, FollowsIrregularPausesInTime) {

@@ -703,7 +703,7 @@ TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
   cluster.add_disk().start_workload(kSectorFlood);
   cluster.run_for(6s);
   slow_down_devices(cluster);
-  expect_agreement(cluster, GetParam() == 596 ? "disk-1" : "");
+  expect_agreement(cluster, GetParam() == 596 ? "disk-2" : "");
 }
 
 /// The parameter is the seed.

@@ -9,3 +9,5 @@ Found by `Marginal/UnmetAgreement.EventsMatchTheClientsRecordOfOneDisturbance` a
 - **Test:** That one disk's event at that seed is an expected failure. The other assertions remain.
 
 A later trace showed that the detector estimates a wait of 110 ms where the client's was 93 ms. A higher threshold would hide misses.
+
+Since the fix of [QOS-51](QOS-51-backlog-in-a-full-pool.md), that seed gives the event to the other Poisson client, after 95 ms.

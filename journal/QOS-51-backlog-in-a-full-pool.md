@@ -1,4 +1,4 @@
-# QOS-51: a disk with a backlog stays last at the devices (open)
+# QOS-51: a disk with a backlog stayed last at the devices
 
 `SlowTenthOfThePool/LongPauses` failed at its own seed at commit 9fa143d9: one disk misses 2 of 70 windows, at 99.96%, 12 s after both slow servers went on leave. The other 18 servers carry 89.7% of their capacity.
 
@@ -27,9 +27,13 @@ Each was switched on after the same first 125,000 fragments, at the two seeds th
 Both break the proportional shrink at the onset of an overload: `SlowQosOverload` fails at 200% with the first, and at 120 and 200% with the second. Limiting the second to lags below 500 ms still failed at 200%.
 Flows with full queues need the 50 ms beyond the lag, because the reported lag trails the real one.
 
-**The best variant** (commit 82f9ec26) is the second option, only for flows with free slots. It has no new constant, and changes nothing without a lag. `SlowTenthOfThePool` and `SlowQosOverload` pass with it. This form did not run after an identical history, or at other seeds.
+**Chosen:** the second option, only for flows with free slots. It has no new constant, and changes nothing without a lag. `SlowTenthOfThePool` and `SlowQosOverload` pass with it. This form did not run after an identical history, or at other seeds.
 
-**It was not adopted.** Of 957 rate tests, it broke two: `DevicesThatSkewOverloadsAreNoShallowQueue` got two events with the wrong cause `queue_depth`, and `UnmetAgreement` at seed 596 an event without a miss. Neither was traced.
-`LongPauses` is therefore an expected failure, which is weaker than at 953cf9a1. It keeps its seed, workload and timing, and still fails for a second disk, a share below 99%, a wrong leave or any other violation.
+Of 957 rate tests, it broke two:
+
+- `DevicesThatSkewOverloadsAreNoShallowQueue` got events with the cause `queue_depth`. A trace showed a device with 95% due work, whose backlog now stayed below 50 ms. Due work above the reservable 93% now counts as an overload too.
+- `UnmetAgreement` at seed 596 excuses [QOS-25](QOS-25-event-without-a-miss.md) for one disk. That event moved from the first Poisson client to the second, which waited for 95 ms. The excuse moved with it, and the first one must now pass.
+
+For a short time `LongPauses` was an expected failure instead. An independent review rejected that, because one disk could then miss any number of windows.
 
 **A failed experiment:** the first switches used each host's own clock, which has a random offset. Hosts then ran different rules, the disks of one fell to 95%, and the second option looked harmful.

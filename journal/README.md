@@ -399,7 +399,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-34: hot blocks wait for one commit after another (open)](QOS-34-late-server-and-hot-blocks.md)
 - [QOS-40: an agent's outage had no event](QOS-40-late-resends.md)
 - [QOS-50: a late leave after irregular pauses](QOS-50-irregular-pauses.md)
-- [QOS-51: a disk with a backlog stays last at the devices (open)](QOS-51-backlog-in-a-full-pool.md)
+- [QOS-51: a disk with a backlog stayed last at the devices](QOS-51-backlog-in-a-full-pool.md)
 
 ### SPACE: space
 

@@ -285,5 +285,5 @@ The main job ran once more, as in the first column of the table at 7697a3b1: the
 The machines waited, and the last were those with the most stolen time: the three slowest servers lost 3.2 to 4.1 cores. Most events (3,333 of 4,593) now name `slow_server`, and 230 `queue_depth`.
 The second run, at a third of the load, gave no result. An etcd member of the first pool had probably survived, because `nodes kill` stopped at the dead leader; the pool waited for it, and the machines were given back before the run's end.
 
-**What stands in the way:** a third of these servers are slow at once, and only a tenth may leave. Beside them, a hot block's reads and writes run in turn, which the quarter of the pool showed to be worth about 2 to 6 points.
+**What stands in the way:** a third of these servers are slow at once, and only a tenth may leave. Beside them, a hot block's reads and writes run in turn. The build that ran them together met 2 to 6 points more on the quarter of the pool, with its other changes.
 Running them together needs a stored copy of each passed read that survives an agent's restart, a failed earlier write and a migration. No scheduler helps a host that loses half of its CPU time.

@@ -10,4 +10,4 @@ Found by `Marginal/UnmetAgreement.EventsMatchTheClientsRecordOfOneDisturbance` a
 
 A later trace showed that the detector estimates a wait of 110 ms where the client's was 93 ms. A higher threshold would hide misses.
 
-Since the fix of [QOS-51](QOS-51-backlog-in-a-full-pool.md), that seed gives the event to the other Poisson client, after 95 ms.
+Since the fix of [QOS-51](QOS-51-backlog-in-a-full-pool.md), that seed gives the event to the other Poisson client, after 95 ms. That it has the same cause is not verified.

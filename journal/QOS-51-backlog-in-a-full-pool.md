@@ -33,6 +33,7 @@ Of 957 rate tests, it broke two:
 
 - `DevicesThatSkewOverloadsAreNoShallowQueue` got events with the cause `queue_depth`. A trace showed a device with 95% due work, whose backlog now stayed below 50 ms. Due work above the reservable 93% now counts as an overload too.
 - `UnmetAgreement` at seed 596 excuses [QOS-25](QOS-25-event-without-a-miss.md) for one disk. That event moved from the first Poisson client to the second, which waited for 95 ms. The excuse moved with it, and the first one must now pass.
+  The second event was not traced, so its cause may be another. An independent review found the test as strict in count, but not in coverage: that disk passed before.
 
 For a short time `LongPauses` was an expected failure instead. An independent review rejected that, because one disk could then miss any number of windows.
 

@@ -7,6 +7,7 @@ from pathlib import Path
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
+MODULE_DIRECTORIES = ("harness", "history", "guests")
 
 
 class BrokenPromiseError(Exception):
@@ -25,7 +26,7 @@ def check_script(command_line):
             "FLOWDISK_6332A21": str(REPOSITORY / "build/release-0.1.0/flowdisk"),
             "FLOWDISK_D64D0FD": str(REPOSITORY / "build/release-d64d0fd/flowdisk"),
             "PATH": f"{REPOSITORY / 'build/release'}:{os.environ['PATH']}",
-            "PYTHONPATH": str(DIRECTORY / "harness"),
+            "PYTHONPATH": ":".join(str(DIRECTORY / name) for name in MODULE_DIRECTORIES),
             "TMPDIR": temporary_directory,
         }
         with log_path.open("w") as log:

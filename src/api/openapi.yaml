@@ -58,7 +58,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {purge: {type: boolean, description: Drop the data at once.}}}
+            schema: {type: object, additionalProperties: false, properties: {purge: {type: boolean, description: Drop the data at once.}, expected_id: {$ref: "#/components/schemas/ExpectedId"}}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -97,6 +97,7 @@ paths:
               properties:
                 host: {type: string}
                 force: {type: boolean, description: Fence the current owner.}
+                expected_id: {$ref: "#/components/schemas/ExpectedId"}
                 protocol: {$ref: "#/components/schemas/Protocol"}
                 domain_uuid: {type: string, description: The UUID of the libvirt domain. Ignored unless the certificate is a hook's.}
                 migrate: {type: boolean, description: Export the disk on `host` as well. Ownership follows the requests until one of the two hosts is detached.}
@@ -111,7 +112,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}, has_saved_vm: {type: boolean, description: Keep `host` among the fenced hosts.}, if_attached: {type: boolean, description: "Succeed also if only other hosts have the disk, so that the request can be repeated."}}}
+            schema: {type: object, additionalProperties: false, properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}, has_saved_vm: {type: boolean, description: Keep `host` among the fenced hosts.}, if_attached: {type: boolean, description: "Succeed also if only other hosts have the disk, so that the request can be repeated."}, expected_id: {$ref: "#/components/schemas/ExpectedId"}}}
       responses:
         "200": {$ref: "#/components/responses/Disk"}
         default: {$ref: "#/components/responses/Error"}
@@ -325,7 +326,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}}}
+            schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}, force: {type: boolean, description: Proceed whatever the clients.}, expected_id: {$ref: "#/components/schemas/ExpectedId"}}}
       responses:
         "200": {$ref: "#/components/responses/Empty"}
         default: {$ref: "#/components/responses/Error"}
@@ -700,6 +701,7 @@ components:
     Policy: {description: The policy., content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
     Server: {description: The server., content: {application/json: {schema: {$ref: "#/components/schemas/Server"}}}}
   schemas:
+    ExpectedId: {type: string, description: "The request fails with 409, and changes nothing, if the disk or snapshot of that name has another `id`."}
     Error:
       type: object
       additionalProperties: false

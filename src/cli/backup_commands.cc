@@ -17,11 +17,41 @@ using enum Parameter::Kind;
 
 const Parameter kLocalHostOption{"--host", "The host that runs on this machine", kRequired};
 
+/// A disk or a snapshot. Its name may pass to another one during a transfer.
+struct ResolvedResource {
+  std::string path;
+  std::string id;
+};
+
+/// Sends a change that has no effect if the name of `resource` has another identifier by now.
+/// `operation` follows the resource's path.
+Result<std::string> send_change(ApiClient& client, const ResolvedResource& resource,
+                                const std::string& method, const std::string& operation,
+                                Document body) {
+  const std::string target = resource.path + operation;
+  body["expected_id"] = resource.id;
+  Result<std::string> result = client.try_request(method, target, body.dump());
+  if (result || !result.error().message.starts_with("unknown parameter \"expected_id\"")) {
+    return result;
+  }
+  // A manager of release 0.3.0 cannot compare the identifier atomically with the change.
+  const Result<std::string> current = client.try_request("GET", resource.path);
+  FLOWDISK_RETURN_IF_ERROR(current);
+  if (Document::parse(*current).at("id") != resource.id) {
+    return make_error(ErrorCode::kConflict, "{} no longer has the id {}", resource.path,
+                      resource.id);
+  }
+  body.erase("expected_id");
+  return client.try_request(method, target, body.dump());
+}
+
 /// For the clean-up after a transfer, whose own result matters more.
-void send_or_warn(ApiClient& client, const std::string& method, const std::string& path,
-                  const Document& body) {
-  if (const Result<std::string> result = client.try_request(method, path, body.dump()); !result) {
-    print_warning({{"warning", fmt::format("{} {}: {}", method, path, result.error().message)}});
+void send_or_warn(ApiClient& client, const ResolvedResource& resource, const std::string& method,
+                  const std::string& operation, Document body) {
+  if (const auto result = send_change(client, resource, method, operation, std::move(body));
+      !result) {
+    print_warning({{"warning", fmt::format("{} {}{}: {}", method, resource.path, operation,
+                                           result.error().message)}});
   }
 }
 
@@ -83,7 +113,7 @@ void export_snapshot(const Arguments& arguments) {
   // A request that fails may have attached the snapshot all the same.
   const absl::Cleanup detach = [&] {
     if (std::ranges::count(snapshot.at("hosts"), Document(host)) == 0) {
-      send_or_warn(client, "POST", path + "/detach",
+      send_or_warn(client, {path, label.snapshot_id}, "POST", "/detach",
                    {{"host", host}, {"force", is_connection_lost}});
     }
   };
@@ -118,7 +148,6 @@ void import_disk(const Arguments& arguments) {
   if (chain.front().size_bytes == 0) {
     arguments.fail("FILE", "the image is empty");
   }
-  const std::string path = "/v1/disks/" + arguments.get_name();
   Document body{{"name", arguments.get_name()}, {"size_bytes", chain.front().size_bytes}};
   if (arguments.contains("--serial")) {
     body["serial"] = arguments.get_string("--serial");
@@ -126,15 +155,18 @@ void import_disk(const Arguments& arguments) {
   if (arguments.contains("--reserve-space")) {
     body["reserve_space"] = true;
   }
-  send_with_rates(arguments, "POST", "/v1/disks", std::move(body));
+  const ResolvedResource disk{
+      "/v1/disks/" + arguments.get_name(),
+      send_with_rates(arguments, "POST", "/v1/disks", std::move(body)).at("id")};
   absl::Cleanup purge = [&] {
-    send_or_warn(client, "POST", path + "/detach", {{"force", true}});
-    send_or_warn(client, "DELETE", path, {{"purge", true}});
+    send_or_warn(client, disk, "POST", "/detach", {{"force", true}});
+    send_or_warn(client, disk, "DELETE", "", {{"purge", true}});
   };
-  const Document attachment = client.send_request("POST", path + "/attach", {{"host", host}});
+  const Document attachment =
+      Document::parse(get_or_throw(send_change(client, disk, "POST", "/attach", {{"host", host}})));
   const uint64_t copied_bytes = backup::import_image(file, format, attachment.at("nbd_uri"));
   std::move(purge).Cancel();
-  send_or_warn(client, "POST", path + "/detach", Document::object());
+  send_or_warn(client, disk, "POST", "/detach", Document::object());
   print_result(arguments, {{"copied_bytes", copied_bytes}}, "");
 }
 

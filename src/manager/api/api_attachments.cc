@@ -134,7 +134,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   }
 
   Result<> plan_attachment(const AttachRequest& request, CatalogChange& change) const {
-    const auto stored = resolve_disk(state_.catalog, request.disk_name);
+    const auto stored = resolve_disk(state_.catalog, request.disk_name, request.expected_id);
     FLOWDISK_RETURN_IF_ERROR(stored);
     FLOWDISK_RETURN_IF_ERROR(check_host(request));
     if (request.needs_vhost_user && state_.upgrade.get_pool_version() < kThirdPoolVersion) {
@@ -305,6 +305,10 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       reply_(std::unexpected(result.error()));
       return;
     }
+    // The names may pass to other disks during the wait.
+    for (const AttachRequest& request : requests_) {
+      disk_ids_.push_back(state_.catalog.find_disk(request.disk_name)->id());
+    }
     state_.feed.wait_until([this] { return collect_exports(); }, kExportTimeout,
                            [self = shared_from_this()](bool) { self->send_reply(); });
   }
@@ -319,9 +323,11 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
             state_.feed.get_state_problems().contains(host));
   }
 
-  /// Returns the export, or `ErrorCode::kUnavailable` while the host has yet to confirm.
-  Result<Json> find_export(const AttachRequest& request) const {
-    const pb::DiskRecord* disk = state_.catalog.find_disk(request.disk_name);
+  /// Returns the export that follows `exports_`, or `ErrorCode::kUnavailable` while the host has
+  /// yet to confirm.
+  Result<Json> find_next_export() const {
+    const AttachRequest& request = requests_[exports_.size()];
+    const pb::DiskRecord* disk = state_.catalog.find_disk(disk_ids_[exports_.size()]);
     const auto fail = [&](ErrorCode code, std::string_view problem) {
       return make_error(code, "disk {} was attached to host {}, but {}",
                         quote_text(request.disk_name), quote_text(request.host), problem);
@@ -367,7 +373,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   /// Returns true once every export is confirmed or one has failed.
   bool collect_exports() {
     while (exports_.size() < requests_.size()) {
-      Result<Json> disk_export = find_export(requests_[exports_.size()]);
+      Result<Json> disk_export = find_next_export();
       if (!disk_export) {
         return disk_export.error().code != ErrorCode::kUnavailable;
       }
@@ -380,7 +386,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
     if (exports_.size() == requests_.size()) {
       reply_(Json{{"items", std::move(exports_)}});
     } else {
-      reply_(std::unexpected(find_export(requests_[exports_.size()]).error()));
+      reply_(std::unexpected(find_next_export().error()));
     }
   }
 
@@ -389,6 +395,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   std::vector<AttachRequest> requests_;
   CatalogWriter::Planner plan_;
   ReplyCallback reply_;
+  /// Of `requests_`, once they are committed.
+  std::vector<DiskId> disk_ids_;
   Json::array_t exports_;
 };
 
@@ -450,6 +458,7 @@ Result<AttachRequest> parse_request(const ApiCall& call) {
   AttachRequest request{call.name, fields.read_name("host"), fields.read_flag("force"),
                         fields.read_flag("migrate"), read_needs_vhost_user(fields)};
   request.domain_uuid = fields.read_name("domain_uuid");
+  request.expected_id = fields.read_name("expected_id");
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   if (request.is_forced && request.is_migration) {
     return make_error(ErrorCode::kInvalidArgument, "force and migrate exclude each other");
@@ -522,7 +531,7 @@ void attach_disk(const ApiCall& call, ReplyCallback reply) {
     start_attachments(call, {request}, nullptr, select_first_item(std::move(on_done)));
   };
   if (request->is_migration) {
-    detach_former_source(call, request->host, std::move(start_attachment));
+    detach_former_source(call, *request, std::move(start_attachment));
   } else {
     start_attachment(describe_nothing(call));
   }

@@ -34,8 +34,9 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
   const LeaderState& state = call.state;
   FieldReader fields(call.input);
   const bool is_purged = fields.read_flag("purge");
+  const std::string expected_id = fields.read_name("expected_id");
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
-  const auto stored = resolve_disk(state.catalog, call.name);
+  const auto stored = resolve_disk(state.catalog, call.name, expected_id);
   FLOWDISK_RETURN_IF_ERROR(stored);
   pb::DiskRecord disk = **stored;
   if (!disk.host().empty()) {

@@ -30,6 +30,8 @@ struct DetachRequest {
   bool has_saved_vm = false;
   /// It is no error if other hosts than `host` have the disk.
   bool is_conditional = false;
+  /// Of the disk, or of the reader's snapshot. Empty accepts any.
+  std::string expected_id;
   /// Of the request for the hosts' client reports.
   uint64_t report_request_id = 0;
   /// Runs once the detachment is committed or refused.
@@ -148,7 +150,7 @@ Result<> plan_detachment_without_export(const ApiCall& call, const DetachRequest
 
 Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, CatalogChange& change) {
   const std::string& host = request.host;
-  const auto stored = resolve_disk(call.state.catalog, call.name);
+  const auto stored = resolve_disk(call.state.catalog, call.name, request.expected_id);
   FLOWDISK_RETURN_IF_ERROR(stored);
   if (request.is_for_return_migration && !is_writable_source(**stored, host)) {
     return {};
@@ -218,11 +220,13 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
 
 Result<> plan_reader_detachment(const ApiCall& call, const DetachRequest& request,
                                 CatalogChange& change) {
-  FLOWDISK_RETURN_IF_ERROR(check_no_clients(call, request));
   const pb::DiskRecord* reader = call.state.catalog.find_disk(request.name);
   if (reader == nullptr) {
     return {};
   }
+  FLOWDISK_RETURN_IF_ERROR(check_expected_id(
+      call.name, format_snapshot_id(reader->view().ancestors(0)), request.expected_id));
+  FLOWDISK_RETURN_IF_ERROR(check_no_clients(call, request));
   // A host that answers ends the export by itself, and its token reads only what it has been given.
   if (has_all_reports(call, request)) {
     change.remove_reader(*reader);
@@ -336,6 +340,7 @@ void detach_disk(const ApiCall& call, ReplyCallback reply) {
   }
   request.has_saved_vm = fields.read_flag("has_saved_vm");
   request.is_conditional = fields.read_flag("if_attached");
+  request.expected_id = fields.read_name("expected_id");
   fields.add_result(authorize_host(call, request.host, request.is_forced));
   if (const Result<> valid = fields.finish(); !valid) {
     return reply(std::unexpected(valid.error()));
@@ -346,12 +351,20 @@ void detach_disk(const ApiCall& call, ReplyCallback reply) {
   start_detachment(call, std::move(request), std::move(reply));
 }
 
-void detach_reader(const ApiCall& call, std::string name, bool is_forced, ReplyCallback reply) {
-  start_detachment(call, {.name = std::move(name), .is_forced = is_forced}, std::move(reply));
+void detach_reader(const ApiCall& call, std::string name, bool is_forced, std::string expected_id,
+                   ReplyCallback reply) {
+  start_detachment(
+      call,
+      {.name = std::move(name), .is_forced = is_forced, .expected_id = std::move(expected_id)},
+      std::move(reply));
 }
 
-void detach_former_source(const ApiCall& call, const std::string& host, ReplyCallback reply) {
-  DetachRequest request{.name = call.name, .host = host, .is_for_return_migration = true};
+void detach_former_source(const ApiCall& call, const AttachRequest& attachment,
+                          ReplyCallback reply) {
+  DetachRequest request{.name = call.name,
+                        .host = attachment.host,
+                        .is_for_return_migration = true,
+                        .expected_id = attachment.expected_id};
   if (list_detached_hosts(call.state.catalog.find_disk(call.name), request).empty()) {
     return reply(describe_nothing(call));
   }

@@ -116,6 +116,23 @@ Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_v
   return resolve_flow(catalog, name);
 }
 
+Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name,
+                                           std::string_view expected_id) {
+  const auto disk = resolve_disk(catalog, name);
+  FLOWDISK_RETURN_IF_ERROR(disk);
+  FLOWDISK_RETURN_IF_ERROR(check_expected_id(name, format_disk_id((*disk)->id()), expected_id));
+  return disk;
+}
+
+Result<> check_expected_id(std::string_view name, std::string_view id,
+                           std::string_view expected_id) {
+  if (expected_id.empty() || id == expected_id) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict, "{} has the id {}, but expected_id is {}",
+                    quote_text(name), id, quote_text(expected_id));
+}
+
 Result<const pb::DiskRecord*> resolve_flow(const Catalog& catalog, std::string_view name) {
   if (const pb::DiskRecord* disk = catalog.find_disk(name)) {
     return disk;

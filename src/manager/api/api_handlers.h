@@ -7,6 +7,12 @@ namespace flowdisk {
 
 // api_disks.cc
 Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name);
+/// Also fails if the disk has another identifier than a non-empty `expected_id`.
+Result<const pb::DiskRecord*> resolve_disk(const Catalog& catalog, std::string_view name,
+                                           std::string_view expected_id);
+/// Fails if `name`, which has the identifier `id`, is not the non-empty `expected_id`.
+Result<> check_expected_id(std::string_view name, std::string_view id,
+                           std::string_view expected_id);
 /// Also accepts the name of a reader.
 Result<const pb::DiskRecord*> resolve_flow(const Catalog& catalog, std::string_view name);
 /// Adds the disk that `input` describes. Keeps the other fields of `disk`, and an unused
@@ -67,6 +73,8 @@ struct AttachRequest {
   bool needs_vhost_user = false;
   /// Counts only from a hook.
   std::string domain_uuid;
+  /// Empty accepts any disk of that name.
+  std::string expected_id;
 };
 /// Commits `plan` once the hosts are connected, and replies with the exports as "items" once they
 /// serve. Without `plan`, the requests attach existing disks.
@@ -83,11 +91,13 @@ void attach_disks(const ApiCall& call, ReplyCallback reply);
 
 // api_detachment.cc
 void detach_disk(const ApiCall& call, ReplyCallback reply);
-/// `name` is that of the reader's record.
-void detach_reader(const ApiCall& call, std::string name, bool is_forced, ReplyCallback reply);
+/// `name` is that of the reader's record, and `expected_id` that of its snapshot, or empty.
+void detach_reader(const ApiCall& call, std::string name, bool is_forced, std::string expected_id,
+                   ReplyCallback reply);
 /// Detaches `host` if it is the source of a migration whose destination has not written. A VM that
 /// returned to that export would lose its write access by a write on the other host.
-void detach_former_source(const ApiCall& call, const std::string& host, ReplyCallback reply);
+void detach_former_source(const ApiCall& call, const AttachRequest& attachment,
+                          ReplyCallback reply);
 
 // api_orphans.cc
 Result<Json> list_orphans(const ApiCall& call);

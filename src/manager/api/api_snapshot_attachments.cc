@@ -131,6 +131,7 @@ void detach_snapshot(const ApiCall& call, ReplyCallback reply) {
   fields.require_fields({"host"});
   const std::string host = fields.read_name("host");
   const bool is_forced = fields.read_flag("force");
+  std::string expected_id = fields.read_name("expected_id");
   const std::string name = make_reader_name(call.name, host);
   if (const auto resolved = resolve_snapshot(call.state.catalog, "snapshot", call.name);
       !resolved && call.state.catalog.find_disk(name) == nullptr) {
@@ -139,7 +140,7 @@ void detach_snapshot(const ApiCall& call, ReplyCallback reply) {
   if (const Result<> valid = fields.finish(); !valid) {
     return reply(std::unexpected(valid.error()));
   }
-  detach_reader(call, name, is_forced, std::move(reply));
+  detach_reader(call, name, is_forced, std::move(expected_id), std::move(reply));
 }
 
 }  // namespace flowdisk

@@ -8,6 +8,7 @@
 #include "forwarding/forwarder.h"
 #include "protocol/manager_link.h"
 #include "protocol/metadata_keys.h"
+#include "protocol/parse_budget.h"
 #include "qos/control_periods.h"
 
 namespace flowdisk {
@@ -48,7 +49,7 @@ class RelayCoordinator final : public Coordinator {
     callbacks.on_frame = [this, connection](Frame& frame) -> Result<> {
       pb::ClientMessage message;
       if (connection->channel->get_peer().role != Role::kHost ||
-          frame.type != MessageType::kClient || !frame.parse(message) ||
+          frame.type != MessageType::kClient || !parse_within_budget(frame.body, message) ||
           !message.has_forward_request()) {
         return make_error(ErrorCode::kPermissionDenied, "expected a host's forward request");
       }

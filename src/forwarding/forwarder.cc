@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/connection_class.h"
+#include "protocol/parse_budget.h"
 #include "qos/saturation.h"
 
 namespace flowdisk {
@@ -145,7 +146,8 @@ void Forwarder::handle_host_frame(Relay& relay, Frame& frame) {
     schedule_request(relay, *request, std::move(frame.payload));
     return;
   }
-  if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
+  if (pb::ClientMessage message;
+      frame.type == MessageType::kClient && parse_within_budget(frame.body, message)) {
     apply_connection_class(*relay.host.channel, message.ping().connection_class());
     apply_connection_class(*relay.server.channel, message.ping().connection_class());
     if (message.has_audit()) {

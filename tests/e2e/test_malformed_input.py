@@ -10,7 +10,14 @@ import struct
 import nbd
 import pytest
 from local_cluster import connect_nbd, connect_tls, get_socket_path
-from wire_client import CLIENT_TYPE, CONTROL_TYPE, FRAME_HEADER, WIRE_VERSION, WireClient
+from wire_client import (
+    CLIENT_TYPE,
+    CONTROL_TYPE,
+    FRAME_HEADER,
+    WIRE_VERSION,
+    WireClient,
+    encode_frame,
+)
 
 CLIENT_FLAGS = struct.pack(">I", 3)
 HANDSHAKE = CLIENT_FLAGS + b"IHAVEOPT" + struct.pack(">II", 1, 0)
@@ -145,6 +152,31 @@ def test_leader_logs_a_malformed_frame_after_its_greeting(shared_cluster, data, 
         client = connect_as_stopped_host(shared_cluster, leader)
         client.receive_frame(CONTROL_TYPE)
         send_and_wait_for_close(client.connection, data)
+
+
+def encode_empty_elements(tag):
+    """Returns the field `tag`, a message whose field 2 has a million empty elements."""
+    return tag + b"\x80\x80\x80\x01" + b"\x12\0" * (1 << 20)
+
+
+def test_message_with_too_many_elements_is_refused(shared_cluster):
+    ledger_tag, attachment_update_tag = b"\xf2\x15", b"\x2a"
+    frame = encode_frame(CLIENT_TYPE, encode_empty_elements(ledger_tag))
+    with shared_cluster.expect_log_message("server-0", f"{STOPPED_HOST}.*too many elements"):
+        client = connect_as_stopped_host(shared_cluster, "server-0")
+        send_and_wait_for_close(client.connection, frame)
+    frame = encode_frame(CONTROL_TYPE, encode_empty_elements(attachment_update_tag))
+    leader = shared_cluster.get_status()["leader"]
+    with shared_cluster.expect_log_message(leader, f"{STOPPED_HOST}.*too many elements"):
+        client = connect_as_stopped_host(shared_cluster, leader)
+        client.receive_frame(CONTROL_TYPE)
+        send_and_wait_for_close(client.connection, frame)
+
+
+def test_server_closes_the_connection_of_a_viewer(shared_cluster):
+    context = shared_cluster.create_tls_context("viewer")
+    with shared_cluster.expect_log_message("server-0", "viewer.*only the REST API"):
+        send_and_wait_for_close(connect_tls(shared_cluster, "servers", "address", context, 0), b"")
 
 
 @pytest.mark.parametrize("node", ["manager-0", "manager-1"])

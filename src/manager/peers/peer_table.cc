@@ -5,6 +5,7 @@
 
 #include "base/version.h"
 #include "protocol/manager_link.h"
+#include "protocol/parse_budget.h"
 
 namespace flowdisk {
 namespace {
@@ -102,8 +103,11 @@ void PeerTable::send(Peer& peer, const pb::ControlMessage& message) {
 Result<> PeerTable::handle_frame(const Identity& identity, Peer& peer, const Frame& frame) {
   google::protobuf::Arena arena(arena_block_.data(), arena_block_.size());
   auto& message = *google::protobuf::Arena::CreateMessage<pb::ControlMessage>(&arena);
-  if (frame.type != MessageType::kControl || !frame.parse(message)) {
-    return make_error(ErrorCode::kCorrupt, "malformed control message");
+  if (frame.type != MessageType::kControl ||
+      !(identity.role == Role::kHost ? parse_within_budget(frame.body, message)
+                                     : frame.parse(message))) {
+    return make_error(ErrorCode::kCorrupt,
+                      "malformed control message, or one with too many elements");
   }
   peer.silent_tick_count = 0;
   // A claim answers a greeting from before this manager led.

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "protocol/connection_class.h"
+#include "protocol/parse_budget.h"
 #include "protocol/pool_id.h"
 #include "server/requests/session_service.h"
 #include "server/sync/sync_source.h"
@@ -39,9 +40,13 @@ ConnectionTable::~ConnectionTable() {
 }
 
 void ConnectionTable::add_connection(std::unique_ptr<Connection> accepted) {
+  const Identity peer = accepted->get_peer();
+  if (peer.role == Role::kViewer || peer.role == Role::kHook || peer.role == Role::kProvisioner) {
+    spdlog::warn("closed the connection from {}: its role may use only the REST API", peer.name);
+    return;
+  }
   const uint64_t id = next_id_++;
   const auto connection = std::make_shared<InboundConnection>();
-  const Identity peer = accepted->get_peer();
   if (peer.role == Role::kHost) {
     connection->host_name = peer.name;
   }
@@ -167,7 +172,8 @@ Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& conn
     update_load_notice(*connection, frame);
     return io_.handle_request(connection, frame);
   }
-  if (pb::ClientMessage message; frame.type == MessageType::kClient && frame.parse(message)) {
+  if (pb::ClientMessage message;
+      frame.type == MessageType::kClient && parse_within_budget(frame.body, message)) {
     if (message.ping().is_echo()) {
       connection->echo_time = context_.loop.now();
       connection->is_server_reached.assign(context_.maps.get_map().servers_size(), false);
@@ -185,9 +191,10 @@ Result<> ConnectionTable::handle_frame(uint64_t id, const SharedConnection& conn
                                connection->host_name.empty() && frame.parse(message)) {
     return handle_peer_message(connection, message, frame.payload);
   }
-  return make_error(ErrorCode::kPermissionDenied,
-                    "frame of type {} is malformed or not allowed from this peer",
-                    std::to_underlying(frame.type));
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "frame of type {} is malformed, has too many elements, or is not allowed from this peer",
+      std::to_underlying(frame.type));
 }
 
 Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnection& connection,

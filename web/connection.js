@@ -41,6 +41,9 @@ export async function handleFailure(error) {
   errorBox.hidden = false;
   errorBox.textContent =
       `No current data: ${error.code ? error.message : 'this manager does not answer'}. `;
+  if (error.code === 'invalid_argument') {
+    errorBox.appendChild(createElement('a', '', 'Reset the filters')).href = '#';
+  }
   const candidates = listCandidates(error);
   for (const {name, url} of candidates) {
     errorBox.appendChild(createElement('a', '', `Open ${name}`)).href = `${url}/${location.hash}`;

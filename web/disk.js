@@ -8,17 +8,21 @@ import {formatCount, formatLatency, formatReason, formatSeconds, formatTime} fro
 const MISS_ROW_COUNT = 5;
 const OPERATIONS = ['read', 'write'];
 
-/** Returns null if the disk does not exist. */
-export async function fetchDisk(name) {
+/** Returns null unless the disk exists, and has `expectedId` if that is not empty. */
+export async function fetchDisk(name, expectedId = '') {
   const segment = encodeURIComponent(name);
-  const [diagnosis, latency, history, misses] = await Promise.all([
+  const [diagnosis, latency, history] = await Promise.all([
     fetchOptional(`disks/${segment}/diagnosis`),
     fetchOptional(`disks/${segment}/latency`),
     fetchOptional(`flows/${segment}/history`),
-    fetchItems(
-        'events', {disk: name, type: 'reservation_unmet', order: 'newest', limit: MISS_ROW_COUNT}),
   ]);
-  return diagnosis && latency && {name, diagnosis, latency, history, misses};
+  if (!diagnosis || !latency || (expectedId && expectedId !== diagnosis.disk_id)) {
+    return null;
+  }
+  const id = diagnosis.disk_id;
+  const misses = await fetchItems(
+      'events', {disk_id: id, type: 'reservation_unmet', order: 'newest', limit: MISS_ROW_COUNT});
+  return {name, id, diagnosis, latency, history, misses};
 }
 
 /** `history` is null for a detached disk. */
@@ -74,17 +78,25 @@ function renderMisses(misses) {
   renderTable('misses', columns, misses);
 }
 
-/** `disk` is null if there is none to show. */
-export function renderDisk(disk, isSelected) {
-  document.getElementById('disk').hidden = !disk;
+function renderAbsentDisk({disk: name, disk_id: id}) {
+  document.getElementById('disk-state').replaceChildren(createBadge('not found'));
+  document.getElementById('diagnosis').textContent =
+      `No disk or attached snapshot has the name ${name}` +
+      (id ? ` and the id ${id}. A rollback gives a disk a new id.` : '.');
+}
+
+/** `disk` is null if there is none to show, or if the one that `view` selects does not exist. */
+export function renderDisk(disk, view) {
+  document.getElementById('disk').hidden = !disk && !view.disk;
+  document.getElementById('disk-details').hidden = !disk;
+  document.getElementById('flow-name').textContent = disk ? disk.name : view.disk;
+  document.getElementById('clear-selection').hidden = !view.disk;
   if (!disk) {
-    return;
+    return renderAbsentDisk(view);
   }
   const {flow, finding, remedy} = disk.diagnosis;
-  document.getElementById('flow-name').textContent = disk.name;
   document.getElementById('disk-state')
       .replaceChildren(createBadge(flow ? flow.status : 'detached'));
-  document.getElementById('clear-selection').hidden = !isSelected;
   const diagnosis = document.getElementById('diagnosis');
   // An unchanged text keeps the operator's selection of a command in it.
   if (diagnosis.textContent !== `${finding} ${remedy}`) {

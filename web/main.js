@@ -33,7 +33,7 @@ let olderEventsKey = null;
 
 function chooseDisk(rows) {
   const candidates = rows.filter((row) => row.status === rows[0].status).map((row) => row.name);
-  return candidates.includes(shownDisk) ? shownDisk : candidates[0];
+  return shownDisk && candidates.includes(shownDisk.name) ? shownDisk.name : candidates[0];
 }
 
 /** Detached disks have no flow. They follow the flows while there is a search or their filter. */
@@ -52,7 +52,9 @@ async function fetchSnapshot(view) {
     order: 'newest',
     limit: EVENT_ROW_COUNT,
     type: view.event_type,
-    search: view.event_disk,
+    // With an id, the field only shows that disk's name.
+    search: view.event_disk_id ? '' : view.event_disk,
+    disk_id: view.event_disk_id,
     after: view.event_after
   };
   const [status, poolHistory, rows, servers, hosts, coordinators, eventPage] = await Promise.all([
@@ -64,14 +66,14 @@ async function fetchSnapshot(view) {
     fetchItems('coordinators'),
     fetchJson('events', eventQuery),
   ]);
-  const selectedDisk = view.disk && await fetchDisk(view.disk);
-  const disk = selectedDisk || (rows.length > 0 && await fetchDisk(chooseDisk(rows)));
+  const name = view.disk || chooseDisk(rows);
+  const disk = name ? await fetchDisk(name, view.disk_id) : null;
   return {status, poolHistory, rows, disk, servers, hosts, coordinators, eventPage};
 }
 
 function renderSnapshot(snapshot, view) {
   handleSuccess(snapshot.status);
-  shownDisk = snapshot.disk ? snapshot.disk.name : null;
+  shownDisk = snapshot.disk;
   olderEventsKey = snapshot.eventPage.next;
   document.getElementById('older-events').disabled = !olderEventsKey;
   document.getElementById('newest-events').disabled = !view.event_after;
@@ -80,7 +82,7 @@ function renderSnapshot(snapshot, view) {
       (snapshot.rows.length >= FLOW_ROW_COUNT ? `; at most ${FLOW_ROW_COUNT}` : '');
   renderStatus(snapshot.status);
   renderPoolChart(snapshot.poolHistory);
-  renderDisk(snapshot.disk, shownDisk === view.disk);
+  renderDisk(snapshot.disk, view);
   renderFlows(snapshot.rows);
   renderServers(snapshot.servers);
   renderHosts(snapshot.hosts);
@@ -106,7 +108,7 @@ async function refreshPage() {
     return handleFailure(snapshot.error);
   }
   // The rows that the operator has just asked for appear even under the pointer.
-  const filters = JSON.stringify({...view, disk: ''});
+  const filters = JSON.stringify({...view, disk: '', disk_id: ''});
   if (filters !== renderedView) {
     renderedView = filters;
     releaseRowOrders();
@@ -131,25 +133,30 @@ function addClickListener(id, listener) {
 }
 
 for (const [key, id] of Object.entries(INPUT_IDS)) {
+  const resets = key === 'event_disk' ? {event_after: '', event_disk_id: ''} : {event_after: ''};
   for (const type of ['input', 'change']) {
     document.getElementById(id).addEventListener(
-        type,
-        ({target}) => changeView({[key]: target.value.trim(), event_after: ''}, SEARCH_DELAY_MS));
+        type, ({target}) => changeView({[key]: target.value.trim(), ...resets}, SEARCH_DELAY_MS));
   }
 }
 for (const id of ['flows', 'events']) {
   addClickListener(id, ({target}) => {
     if (target.tagName === 'BUTTON') {
-      changeView({disk: target.textContent});
+      changeView({disk: target.dataset.disk, disk_id: target.dataset.diskId});
       document.getElementById('disk').scrollIntoView({block: 'nearest'});
     }
   });
 }
-addClickListener('clear-selection', () => changeView({disk: ''}));
+addClickListener('clear-selection', () => changeView({disk: '', disk_id: ''}));
 addClickListener('older-events', () => changeView({event_after: olderEventsKey}));
 addClickListener('newest-events', () => changeView({event_after: ''}));
 addClickListener('all-misses', () => {
-  changeView({event_disk: shownDisk, event_type: 'reservation_unmet', event_after: ''});
+  changeView({
+    event_disk: shownDisk.name,
+    event_disk_id: shownDisk.id,
+    event_type: 'reservation_unmet',
+    event_after: ''
+  });
   fillInputs();
   document.getElementById('event-disk').scrollIntoView({block: 'start'});
 });

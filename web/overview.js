@@ -36,10 +36,13 @@ function createUsageTile(title, used, capacity, ...notes) {
       title, formatPercent(used, capacity), createBar(used, capacity, 'accent'), ...notes);
 }
 
-function createFlowTile({unmet, unknown, ok, idle}) {
+function createFlowTile({unmet, failing, unknown, ok, idle}) {
   return createTile(
       'Unmet reservations', createElement('span', unmet > 0 ? 'bad' : '', formatCount(unmet)), '',
-      `${formatCount(ok)} flows ok, ${formatCount(idle)} idle`, `${formatCount(unknown)} unknown`);
+      `${formatCount(ok)} flows ok, ${formatCount(idle)} idle`,
+      createElement(
+          'span', failing > 0 ? 'bad' : '',
+          `${formatCount(failing)} failing, ${formatCount(unknown)} unknown`));
 }
 
 function createRebuildTile(status) {
@@ -71,8 +74,8 @@ export function renderStatus(status) {
 
   const {background_device_iops: background, capacity_device_iops: capacity} = status;
   const load = status.device_iops + background;
-  const usedBytes = status.used_bytes;
-  const capacityBytes = usedBytes + status.free_bytes;
+  const {used_bytes: usedBytes, reserved_bytes: reservedBytes, capacity_bytes: capacityBytes} =
+      status;
   document.getElementById('tiles').replaceChildren(
       createFlowTile(status.flows), createReservationTile(status),
       createUsageTile(
@@ -80,8 +83,9 @@ export function renderStatus(status) {
           `${formatCount(load)} of ${formatCount(capacity)} device units/s`,
           `${formatCount(background)} in the background`),
       createUsageTile(
-          'Space', usedBytes, capacityBytes,
-          `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)}`),
+          'Space', usedBytes + reservedBytes, capacityBytes,
+          `${formatBytes(usedBytes)} of ${formatBytes(capacityBytes)} used`,
+          `${formatBytes(reservedBytes)} reserved, ${formatBytes(status.free_bytes)} free`),
       createRebuildTile(status));
 }
 

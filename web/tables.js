@@ -48,8 +48,16 @@ function defineLatencyColumns(parts) {
   ];
 }
 
-function createDiskButton(name) {
-  return createElement('button', '', name);
+function createDiskButton(name, id = '', flowName = name) {
+  const button = createElement('button', '', name);
+  Object.assign(button.dataset, {disk: flowName, diskId: id});
+  return button;
+}
+
+/** An event names an attached snapshot DISK@NAME, and its flow is DISK@NAME@HOST. */
+function createEventDiskButton({disk, disk_id: id, node}) {
+  const isSnapshot = disk.split('@').length === 2;
+  return createDiskButton(disk, id, isSnapshot ? `${disk}@${node}` : disk);
 }
 
 function createFlowBar({iops, reservation, limit, status}) {
@@ -154,7 +162,7 @@ export function renderEvents(events) {
   const columns = [
     ['Time', (event) => formatTime(event.time)],
     ['Type', (event) => event.type],
-    ['Disk', (event) => event.disk ? createDiskButton(event.disk) : ''],
+    ['Disk', (event) => event.disk ? createEventDiskButton(event) : ''],
     [
       'Duration',
       (event) => 'duration_seconds' in event ? formatSeconds(event.duration_seconds) : '', 'number'

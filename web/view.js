@@ -1,7 +1,9 @@
 // The operator's choices. They live in the URL's fragment, so they survive a reload and a change of
 // leader, and can be sent to a colleague.
 
-const KEYS = ['disk', 'search', 'status', 'event_type', 'event_disk', 'event_after'];
+const KEYS = [
+  'disk', 'disk_id', 'search', 'status', 'event_type', 'event_disk', 'event_disk_id', 'event_after'
+];
 
 /** A choice that was not made is the empty string. */
 export function readView() {

@@ -493,6 +493,7 @@ paths:
         - $ref: "#/components/parameters/After"
         - {name: order, in: query, schema: {type: string, enum: [oldest, newest], default: oldest}}
         - {name: disk, in: query, schema: {type: string}}
+        - {name: disk_id, in: query, description: "Unlike a name, it excludes the events of earlier disks.", schema: {type: string}}
         - {name: search, in: query, description: "Part of the disk's name, in any case.", schema: {type: string}}
         - {name: type, in: query, schema: {type: string}}
       responses:
@@ -865,9 +866,10 @@ components:
     Diagnosis:
       type: object
       additionalProperties: false
-      required: [disk, bottleneck, node, finding, remedy, mean_queue_depth, flow]
+      required: [disk, disk_id, bottleneck, node, finding, remedy, mean_queue_depth, flow]
       properties:
         disk: {type: string}
+        disk_id: {type: string}
         bottleneck: {type: string, description: "The `reason` of an unmet, failing or unknown flow. Otherwise one of detached, idle, unmeasured, unavailable, no_route, stalled, pool_full, limit, bandwidth, fair_share, slow_server, server_network, redirected, host_network, device, host and client."}
         node: {type: string, nullable: true, description: The responsible node.}
         finding: {type: string}
@@ -950,7 +952,6 @@ components:
               client_count: {type: integer, nullable: true, description: Open connections on both sockets.}
               nbd_uri: {type: string, nullable: true}
               vhost_user_socket: {type: string, nullable: true}
-    Protocol: {type: string, enum: [nbd, vhost-user], default: nbd, description: Every export has both sockets. `vhost-user` makes it an error if the host's agent is too old for that.}
     Snapshot:
       type: object
       additionalProperties: false

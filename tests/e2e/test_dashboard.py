@@ -142,9 +142,8 @@ def check_rows_stay_under_the_pointer(page, large_cluster):
     wait_until(lambda: "unmet-ledger" not in list_texts(page, "#flows button"))
 
 
-def check_latency_and_past_misses(page, large_cluster):
-    uri = large_cluster.create_attached_disk("Ledger-2", reservation=10**6, allow_overcommit=True)
-    page.get(large_cluster.get_leader_url() + "/#disk=Ledger-2")
+def wait_for_miss(page, large_cluster, uri):
+    """The page shows the flow of `uri`, which reserves 1,000,000 IOPS."""
     servers = large_cluster.list_node_names("server")
     large_cluster.control("slow", *servers, speed=0.1)
     with connect_nbd(uri) as handle:
@@ -160,8 +159,14 @@ def check_latency_and_past_misses(page, large_cluster):
 
         wait_until(read_and_find_miss)
     large_cluster.control("slow", *servers, speed=1)
-    assert re.match(r"read(\t([\d.]+ m?s|–)){6}", list_texts(page, "#latency tr")[1])
     wait_until(lambda: re.search(r"\d s\t[\d,]+ of 1,000,000", list_texts(page, "#misses")[0]))
+
+
+def check_latency_and_past_misses(page, large_cluster):
+    uri = large_cluster.create_attached_disk("Ledger-2", reservation=10**6, allow_overcommit=True)
+    page.get(large_cluster.get_leader_url() + "/#disk=Ledger-2")
+    wait_for_miss(page, large_cluster, uri)
+    assert re.match(r"read(\t([\d.]+ m?s|–)){6}", list_texts(page, "#latency tr")[1])
     save_screenshot(page, "disk")
     large_cluster.run("disk", "set-policy", "Ledger-2", reservation=0)
     wait_for_text(page, "#flow-chart .legend", "reservation none")
@@ -175,6 +180,42 @@ def check_latency_and_past_misses(page, large_cluster):
     click_element(page, "#all-misses")
     wait_until(lambda: set(list_texts(page, "#events button")) == {"Ledger-2"})
     assert re.search(r"reservation_unmet\tLedger-2\t[\d.]+ s", list_texts(page, "#events")[0])
+
+
+def check_no_other_disk_is_shown(page, large_cluster):
+    url = large_cluster.get_leader_url()
+    page.get(url + "/#disk=nope")
+    wait_for_text(page, "#diagnosis", "No disk or attached snapshot has the name nope.")
+    assert list_texts(page, "#flow-name") == ["nope"]
+
+    large_cluster.run("disk", "detach", "Ledger-2", force=True)
+    large_cluster.run("disk", "delete", "Ledger-2", purge=True)
+    large_cluster.run("disk", "create", "Ledger-2", size="1G")
+    page.get(url + "/#disk=Ledger-2&event_type=reservation_unmet&event_disk=Ledger-2")
+    wait_for_text(page, "#disk-state", "detached")
+    assert list_texts(page, "#misses") == ["None"]
+    click_element(page, "#events button")
+    wait_for_text(page, "#diagnosis", "has the name Ledger-2 and the id")
+
+    page.get(url + "/#status=mistyped")
+    wait_for_text(page, "#connection-error", "Reset the filters")
+    click_element(page, "#connection-error a")
+    wait_until(lambda: not page.find_element(By.ID, "connection-error").is_displayed())
+
+
+def check_misses_of_a_snapshot(page, large_cluster):
+    large_cluster.run("snapshot", "create", "data@night")
+    rates = {"reservation": 10**6, "allow_overcommit": True}
+    uri = large_cluster.run("snapshot", "attach", "data@night", host="host-0", **rates).stdout
+    page.get(large_cluster.get_leader_url() + "/#event_type=snapshot_attached")
+    wait_for_text(page, "#events tr:nth-child(2)", "snapshot_attached\tdata@night")
+    click_element(page, "#events button")
+    wait_for_text(page, "#flow-name", "data@night@host-0")
+    wait_for_miss(page, large_cluster, uri.strip())
+    click_element(page, "#all-misses")
+    wait_for_text(page, "#events", "reservation_unmet\tdata@night")
+    assert set(list_texts(page, "#events button")) == {"data@night"}
+    large_cluster.run("snapshot", "detach", "data@night", host="host-0", force=True)
 
 
 def check_narrow_window(page, large_cluster):
@@ -244,7 +285,9 @@ def test_dashboard_with_12000_disks(page, large_cluster):
     check_search_and_chart(page, large_cluster)
     check_rows_stay_under_the_pointer(page, large_cluster)
     check_latency_and_past_misses(page, large_cluster)
+    check_no_other_disk_is_shown(page, large_cluster)
     check_rebuild_progress(page, large_cluster)
+    check_misses_of_a_snapshot(page, large_cluster)
     check_markup_stays_text(page, large_cluster)
     check_narrow_window(page, large_cluster)
     check_silent_leader_is_left(page, large_cluster)

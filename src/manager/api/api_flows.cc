@@ -79,6 +79,12 @@ Json describe_flow(const LeaderState& state, const FlowRow& row) {
   return item;
 }
 
+/// Returns "" for an event without a disk's id.
+std::string format_event_disk_id(const pb::EventRecord& event) {
+  const DiskId id = event.has_unmet() ? event.unmet().disk() : event.disk_id();
+  return id != 0 ? format_disk_id(id) : "";
+}
+
 Json describe_event(uint64_t sequence, const pb::EventRecord& event) {
   Json item = {
       {"sequence", sequence},
@@ -91,8 +97,8 @@ Json describe_event(uint64_t sequence, const pb::EventRecord& event) {
   if (!event.client_name().empty()) {
     item["client"] = event.client_name();
   }
-  if (event.disk_id() != 0) {
-    item["disk_id"] = format_disk_id(event.disk_id());
+  if (std::string disk_id = format_event_disk_id(event); !disk_id.empty()) {
+    item["disk_id"] = std::move(disk_id);
   }
   if (event.has_unmet()) {
     const pb::UnmetEvent& unmet = event.unmet();
@@ -186,6 +192,7 @@ Result<Json> list_events(const ApiCall& call) {
   Page page(query);
   const bool is_newest_first = query.read_choice("order", kEventOrders) == "newest";
   const std::string disk_name = query.read_text("disk");
+  const std::string disk_id = query.read_text("disk_id");
   const std::string search = query.read_text("search");
   const std::string type = query.read_choice("type", list_event_types());
   FLOWDISK_RETURN_IF_ERROR(query.finish());
@@ -201,7 +208,8 @@ Result<Json> list_events(const ApiCall& call) {
       const bool matches = pb::EventRecord::Type_IsValid(event.type()) &&
                            (type.empty() || get_event_type(event) == type) &&
                            (disk_name.empty() || event.disk_name() == disk_name) &&
-                           matches_search(event.disk_name(), search);
+                           matches_search(event.disk_name(), search) &&
+                           (disk_id.empty() || format_event_disk_id(event) == disk_id);
       if (matches && !page.add_item(std::to_string(sequence), describe_event(sequence, event))) {
         return;
       }

@@ -79,6 +79,7 @@ Result<Json> show_disk_diagnosis(const ApiCall& call) {
   const DiskDiagnosis diagnosis = diagnose_disk(call.state, **disk);
   const DiskLatency latency = call.state.latencies.get_disk_latency(**disk);
   return Json{{"disk", call.name},
+              {"disk_id", format_disk_id((*disk)->id())},
               {"bottleneck", diagnosis.bottleneck},
               {"node", make_nullable(diagnosis.node)},
               {"finding", diagnosis.finding},

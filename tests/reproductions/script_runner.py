@@ -1,9 +1,17 @@
-"""Runs one script of this directory on a cluster of its own."""
+"""Lists the cases of cases.tsv, and runs each script on a cluster of its own.
+
+A script exits with 0 if the promise holds, with 1 if its bug shows, and with 2 if its set-up fails.
+The cases of a bug in docs/known-issues.md are expected to fail. Further columns are tags: "always"
+if the trigger is certain, "never" for a part of that bug that is fixed, and "ci" for a case that
+the e2e stage runs too, which must not depend on idle cores."""
 
 import os
+import re
 import subprocess
 import tempfile
 from pathlib import Path
+
+import pytest
 
 DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY = DIRECTORY.parents[1]
@@ -12,6 +20,32 @@ MODULE_DIRECTORIES = ("harness", "history", "guests")
 
 class BrokenPromiseError(Exception):
     pass
+
+
+def list_open_bugs():
+    """Returns the rank of each bug in docs/known-issues.md, by its ID."""
+    text = (REPOSITORY / "docs/known-issues.md").read_text()
+    rows = re.findall(r"^\| ([A-Z]+-\d+) \| (\d) \|", text, re.MULTILINE)
+    return {bug_id: int(rank) for bug_id, rank in rows}
+
+
+def read_cases():
+    """Returns each case's bug ID, command line and tags."""
+    rows = (line.split("\t") for line in (DIRECTORY / "cases.tsv").read_text().splitlines())
+    return [(bug_id, command_line, set(tags)) for bug_id, command_line, *tags in rows]
+
+
+def list_case_parameters(*required_tags):
+    open_bugs = list_open_bugs()
+    for bug_id, command_line, tags in read_cases():
+        mark = pytest.mark.xfail(
+            bug_id in open_bugs and "never" not in tags,
+            reason=bug_id,
+            raises=BrokenPromiseError,
+            strict="always" in tags,
+        )
+        if tags.issuperset(required_tags):
+            yield pytest.param(command_line, id=f"{bug_id} {command_line}", marks=mark)
 
 
 def check_script(command_line):

@@ -1,9 +1,9 @@
 #include "backup/image_file.h"
 
-#include <absl/strings/str_split.h>
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
-#include <nlohmann/json.hpp>
+#include <algorithm>
 
 #include "config/failure.h"
 #include "config/subprocess.h"
@@ -12,31 +12,14 @@
 namespace flowdisk::backup {
 namespace {
 
-using nlohmann::json;
-
-/// The first field of a label, with the label's version.
-constexpr std::string_view kLabelPrefix = "flowdisk-1";
 /// QEMU's default.
 constexpr uint64_t kDefaultClusterBytes = 64 * kKiB;
-/// QEMU's limit.
-constexpr uint64_t kMaxL1TableBytes = 32 * kMiB;
-
-std::string run_qemu_img(std::vector<std::string> words) {
-  const std::string description = "qemu-img " + words.front();
-  words.insert(words.begin(), "qemu-img");
-  return run_program(std::move(words), description);
-}
-
-std::optional<ImageLabel> find_label(const json& info) {
-  for (const json& bitmap :
-       info.value("/format-specific/data/bitmaps"_json_pointer, json::array())) {
-    const std::vector<std::string> fields = absl::StrSplit(bitmap.value("name", ""), ':');
-    if (fields.size() == 4 && fields[0] == kLabelPrefix) {
-      return ImageLabel{fields[1], fields[2], fields[3]};
-    }
-  }
-  return std::nullopt;
-}
+/// QEMU opens and reads a chain recursively, with a descriptor for each file. It has worked with
+/// 1,000 files, and crashed with 1,500.
+constexpr size_t kMaxChainFileCount = 500;
+/// QEMU appends each relative name to the directory of the overlay without resolving `..`. This
+/// leaves 1 KiB of PATH_MAX for the directory from which the chain is restored.
+constexpr size_t kMaxRelativePathBytes = 3 * kKiB;
 
 uint64_t estimate_file_bytes(const RangeList& ranges, uint64_t image_bytes,
                              uint64_t cluster_bytes) {
@@ -48,33 +31,22 @@ uint64_t estimate_file_bytes(const RangeList& ranges, uint64_t image_bytes,
 
 }  // namespace
 
-std::vector<ImageInfo> inspect_image_chain(const Path& path, const std::string& format) {
+NbdImage open_image(const Path& path, const std::string& format, ChainUse use) {
   std::vector<ImageInfo> chain;
-  // QEMU takes a relative path with a colon for a protocol.
-  for (const json& info : json::parse(run_qemu_img(
-           {"info", "--output=json", "--backing-chain", "-f", format, absolute(path)}))) {
-    chain.push_back({Path(info.at("filename").get<std::string>()).lexically_normal(),
-                     info.at("virtual-size"), find_label(info)});
+  if (format == "qcow2") {
+    chain = inspect_image_chain(path, use);
+  } else if (const std::string_view found = InputFile(path).detect_format(); found != "raw") {
+    throw Failure(
+        "'{}' starts like a {} file, so --format raw would store that container; 'qemu-img convert "
+        "-O qcow2' converts its contents with '-f {}', or its bytes with '-f raw'",
+        path.string(), found, found);
   }
-  return chain;
-}
-
-void check_image_chain(const std::vector<ImageInfo>& chain) {
-  for (size_t index = 0; index + 1 < chain.size(); ++index) {
-    const std::optional<ImageLabel>& label = chain[index].label;
-    const std::optional<ImageLabel>& base = chain[index + 1].label;
-    if (label && (!base || base->snapshot_id != label->base_id)) {
-      throw Failure("'{}' holds the changes since snapshot {}, but its backing file '{}' holds {}",
-                    chain[index].path.string(), label->base_id, chain[index + 1].path.string(),
-                    base ? fmt::format("snapshot {} ({})", base->snapshot_id, base->snapshot_name)
-                         : "no exported snapshot");
-    }
-  }
-}
-
-NbdImage open_image(const Path& path, const std::string& format) {
-  return NbdImage::start_server({"qemu-nbd", "--format=" + format, "--read-only", absolute(path)},
-                                path.string());
+  // QEMU takes a relative path with a colon for a protocol. The server's locks keep other QEMU
+  // processes from changing the files after their verification.
+  NbdImage image = NbdImage::start_server(
+      {"qemu-nbd", "--format=" + format, "--read-only", absolute(path)}, path.string());
+  verify_image_contents(chain, use);
+  return image;
 }
 
 uint64_t choose_cluster_bytes(const RangeList& ranges, uint64_t image_bytes) {
@@ -96,7 +68,9 @@ uint64_t choose_cluster_bytes(const RangeList& ranges, uint64_t image_bytes) {
 
 NewImageFile::NewImageFile(const Path& path)
     : path_(absolute(path)), temporary_path_(path_.string() + ".partial-XXXXXX") {
-  check_path_unused();
+  if (exists(symlink_status(path_))) {
+    refuse_used_path();
+  }
   if (!FileDescriptor(mkostemp(temporary_path_.data(), O_CLOEXEC)).is_open()) {
     throw Failure("cannot write '{}': {}", path_.string(), describe_errno());
   }
@@ -104,30 +78,77 @@ NewImageFile::NewImageFile(const Path& path)
 
 NewImageFile::~NewImageFile() { unlink(temporary_path_.c_str()); }
 
-void NewImageFile::check_path_unused() const {
-  if (exists(symlink_status(path_))) {
-    throw Failure("cannot write '{}': it exists, and may be the backing file of another backup",
-                  path_.string());
+void NewImageFile::refuse_used_path() const {
+  throw Failure("cannot write '{}': it exists, and may be the backing file of another backup",
+                path_.string());
+}
+
+Path NewImageFile::get_backing_name(const Path& backing_path) const {
+  const Path name = relative(backing_path, path_.parent_path());
+  return name.string().contains(':') ? "." / name : name;
+}
+
+ImageInfo NewImageFile::inspect_backing_file(const Path& backing_path) const {
+  const Path directory = path_.parent_path();
+  const std::vector<ImageInfo> chain =
+      inspect_image_chain(directory / get_backing_name(backing_path), ChainUse::kExport);
+  if (chain.size() >= kMaxChainFileCount) {
+    throw Failure("'{}' ends a chain of {} files, and the limit is {}; export without --backing",
+                  backing_path.string(), chain.size(), kMaxChainFileCount);
   }
+  for (const ImageInfo& image : chain) {
+    if (image.path.native().size() > directory.native().size() + kMaxRelativePathBytes) {
+      throw Failure(
+          "the relative paths in the chain of '{}' add up to over {} bytes; export without "
+          "--backing, or keep a chain in one directory",
+          backing_path.string(), kMaxRelativePathBytes);
+    }
+  }
+  return chain.front();
 }
 
 Qcow2Writer NewImageFile::create_image(uint64_t size_bytes, uint64_t cluster_bytes,
                                        const Path& backing_path) const {
-  const Path name = backing_path.empty() ? Path() : relative(backing_path, path_.parent_path());
   return Qcow2Writer({temporary_path_, path_, size_bytes, cluster_bytes,
-                      name.string().contains(':') ? "." / name : name});
+                      backing_path.empty() ? Path() : get_backing_name(backing_path)});
 }
 
-void NewImageFile::publish_file(const ImageLabel& label) const {
-  run_qemu_img({"bitmap", "--add", "--disable", "-g", "1G", "-f", "qcow2", temporary_path_,
-                fmt::format("{}:{}:{}:{}", kLabelPrefix, label.snapshot_id, label.base_id,
-                            label.snapshot_name)});
-  check_path_unused();
+void NewImageFile::add_bitmap(const std::string& name) const {
+  // The bitmap is enabled, so it records each later write through QEMU.
+  const ProgramResult result = execute_program(
+      {"qemu-img", "bitmap", "--add", "-g", "1G", "-f", "qcow2", temporary_path_, name});
+  // qemu-img stores the bitmap when it closes the file, and exits with 0 if that fails.
+  const auto is_stored = [&](const Qcow2Bitmap& bitmap) {
+    return bitmap.name == name && !bitmap.is_dirty;
+  };
+  if (result.exit_status != 0 ||
+      std::ranges::none_of(read_qcow2_metadata(InputFile(temporary_path_)).bitmaps, is_stored)) {
+    throw Failure("cannot write the label of '{}': {}", path_.string(),
+                  result.errors.substr(0, result.errors.find('\n')));
+  }
+}
+
+void NewImageFile::publish_file(const ImageLabel& label, const ImageChecksum& checksum) const {
+  add_bitmap(format_bitmap_name(label));
+  add_bitmap(format_bitmap_name(checksum));
+  inspect_image_chain(temporary_path_, ChainUse::kExport);
   const FileDescriptor file(open(temporary_path_.c_str(), O_RDONLY | O_CLOEXEC));
-  if (fsync(file.get()) != 0 || rename(temporary_path_.c_str(), path_.c_str()) != 0) {
+  // An exclusive creation claims the path on every file system. NFS has no RENAME_NOREPLACE, and
+  // exFAT no links.
+  if (fsync(file.get()) != 0 ||
+      !FileDescriptor(open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600))
+           .is_open()) {
+    if (errno == EEXIST) {
+      refuse_used_path();
+    }
+    throw Failure("cannot write '{}': {}", path_.string(), describe_errno());
+  }
+  absl::Cleanup remove_file = [&] { unlink(path_.c_str()); };
+  if (rename(temporary_path_.c_str(), path_.c_str()) != 0) {
     throw Failure("cannot write '{}': {}", path_.string(), describe_errno());
   }
   get_or_throw(sync_parent_directory(path_));
+  std::move(remove_file).Cancel();
 }
 
 }  // namespace flowdisk::backup

@@ -35,7 +35,8 @@ RangeList list_changed_data(const NbdImage& source, const RangeList& changes,
 
 }  // namespace
 
-uint64_t export_image(const std::string& uri, const NewImageFile& file, const ExportBase& base) {
+uint64_t export_image(const std::string& uri, const NewImageFile& file, const ExportBase& base,
+                      const ImageLabel& label) {
   const NbdImage source = NbdImage::connect_uri(uri);
   RangeList changes = scan_image(NbdImage::connect_uri(uri, base.bitmap_name));
   const uint64_t cluster_bytes = choose_cluster_bytes(changes, source.get_size());
@@ -61,13 +62,12 @@ uint64_t export_image(const std::string& uri, const NewImageFile& file, const Ex
     written_end = offset + bytes.size();
   });
   write_holes_until(source.get_size());
-  writer.finish_file();
+  file.publish_file(label, writer.finish_file());
   return data.count_bytes();
 }
 
-uint64_t import_image(const Path& path, const std::string& format, const std::string& uri) {
+uint64_t import_image(const NbdImage& source, const std::string& uri) {
   const NbdImage destination = NbdImage::connect_uri(uri);
-  const NbdImage source = open_image(path, format);
   const RangeList ranges = scan_image(source);
   copy_ranges(source, destination, ranges);
   return ranges.count_bytes();

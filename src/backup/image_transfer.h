@@ -12,9 +12,10 @@ struct ExportBase {
   std::string bitmap_name;
 };
 
-/// Writes the NBD export `uri` to `file`, which is not published yet. Returns the bytes read.
-uint64_t export_image(const std::string& uri, const NewImageFile& file, const ExportBase& base);
-/// The NBD export `uri` reads as zeros, and has the size of the image. Returns the bytes read.
-uint64_t import_image(const Path& path, const std::string& format, const std::string& uri);
+/// Writes the NBD export `uri` to `file`, and publishes that. Returns the bytes read.
+uint64_t export_image(const std::string& uri, const NewImageFile& file, const ExportBase& base,
+                      const ImageLabel& label);
+/// The NBD export `uri` reads as zeros, and has the size of `source`. Returns the bytes read.
+uint64_t import_image(const NbdImage& source, const std::string& uri);
 
 }  // namespace flowdisk::backup

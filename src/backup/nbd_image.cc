@@ -2,12 +2,15 @@
 
 #include <libnbd.h>
 #include <poll.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <deque>
 
 #include "config/failure.h"
+#include "config/files.h"
 #include "config/interruption.h"
+#include "linux/file_descriptor.h"
 
 namespace flowdisk::backup {
 namespace {
@@ -72,11 +75,22 @@ NbdImage NbdImage::connect_uri(const std::string& uri, const std::string& bitmap
 
 NbdImage NbdImage::start_server(std::vector<std::string> command, const std::string& name) {
   NbdImage image(name, "");
-  // The server would print a line for each request that an error or a signal abandons.
-  command.insert(command.begin(), {"sh", "-c", R"(exec "$@" 2>/dev/null)", "sh"});
+  // The server prints a line for each request that an error or a signal abandons, so its output is
+  // shown only if it does not start. It opens all files of a chain, and ends on a terminal's SIGHUP
+  // even under `nohup`.
+  const FileDescriptor errors(memfd_create("errors", MFD_CLOEXEC));
+  const std::string errors_path = fmt::format("/proc/{}/fd/{}", getpid(), errors.get());
+  command.insert(
+      command.begin(),
+      {"sh", "-c", R"sh(ulimit -Sn "$(ulimit -Hn)"; exec setsid "$@" 2>"$0")sh", errors_path});
   std::vector<char*> words(command.size() + 1);
   std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
-  image.check_result(nbd_connect_systemd_socket_activation(image.get_handle(), words.data()));
+  if (nbd_connect_systemd_socket_activation(image.get_handle(), words.data()) != 0) {
+    check_interruption();
+    const std::string text = read_file(errors_path);
+    throw Failure("cannot open '{}': {}", name,
+                  text.empty() ? nbd_get_error() : text.substr(0, text.find('\n')));
+  }
   return image;
 }
 
@@ -84,7 +98,7 @@ int64_t NbdImage::check_result(int64_t result) const {
   if (result < 0) {
     const std::string message = nbd_get_error();
     const bool is_full = nbd_get_errno() == ENOSPC;
-    // A terminal sends its signal to the server too.
+    // A signal may have interrupted the call, or ended the server too.
     check_interruption();
     if (nbd_aio_is_dead(get_handle()) == 1 || nbd_aio_is_closed(get_handle()) == 1) {
       throw ConnectionFailure("'{}': {}", name_, message);

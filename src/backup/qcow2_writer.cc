@@ -3,49 +3,24 @@
 #include <algorithm>
 #include <bit>
 
+#include "backup/qcow2_format.h"
+#include "base/checksum.h"
 #include "config/failure.h"
 
 namespace flowdisk::backup {
 namespace {
 
-using boost::endian::big_uint16_t;
-using boost::endian::big_uint32_t;
-using boost::endian::big_uint64_t;
-
 /// In an L1 or L2 entry: the cluster's refcount is 1.
 constexpr uint64_t kExclusiveFlag = uint64_t{1} << 63;
-/// The L2 entry of a cluster that reads as zeros, whatever the backing file has.
-constexpr uint64_t kZeroEntry = 1;
-constexpr uint32_t kHeaderBytes = 104;
-constexpr size_t kMaxBackingNameBytes = 1023;
 
 /// The header and its extensions. The backing file's name follows.
-struct FirstCluster {
-  std::array<char, 4> magic{'Q', 'F', 'I', '\xfb'};
-  big_uint32_t version = 3;
-  big_uint64_t backing_name_offset = 0;
-  big_uint32_t backing_name_bytes = 0;
-  big_uint32_t cluster_bits = 0;
-  big_uint64_t image_bytes = 0;
-  big_uint32_t encryption_method = 0;
-  big_uint32_t l1_entry_count = 0;
-  big_uint64_t l1_table_offset = 0;
-  big_uint64_t refcount_table_offset = 0;
-  big_uint32_t refcount_table_cluster_count = 0;
-  big_uint32_t snapshot_count = 0;
-  big_uint64_t snapshot_table_offset = 0;
-  std::array<big_uint64_t, 3> feature_flags{};
-  /// 16 bits for each refcount.
-  big_uint32_t refcount_order = 4;
-  big_uint32_t header_bytes = kHeaderBytes;
-  /// The backing file's format. Type 0 ends the extensions.
-  big_uint32_t extension_type = 0;
-  big_uint32_t extension_bytes = 0;
+struct FirstCluster : Qcow2Header {
+  /// The backing file's format.
+  Qcow2Extension extension;
   std::array<char, 8> backing_format{};
-  big_uint64_t extension_end = 0;
+  Qcow2Extension extension_end;
 };
-static_assert(offsetof(FirstCluster, extension_type) == kHeaderBytes);
-constexpr uint32_t kBackingFormatExtension = 0xe2792aca;
+static_assert(sizeof(FirstCluster) == sizeof(Qcow2Header) + 24);
 constexpr std::string_view kBackingFormat = "qcow2";
 
 uint64_t count_clusters(uint64_t byte_count, uint64_t cluster_bytes) {
@@ -72,6 +47,8 @@ Qcow2Writer::Qcow2Writer(Options options)
                   options_.name, options_.backing_name, kMaxBackingNameBytes);
   }
   append_clusters(std::vector<std::byte>(options_.cluster_bytes));
+  // QEMU rewrites the first cluster when it adds a bitmap.
+  crc32c_ = 0;
 }
 
 void Qcow2Writer::write_data(uint64_t offset, std::span<const char> data) {
@@ -113,12 +90,14 @@ void Qcow2Writer::finish_l2_table() {
   }
 }
 
-void Qcow2Writer::finish_file() {
+ImageChecksum Qcow2Writer::finish_file() {
   finish_l2_table();
   const uint64_t l1_table_offset = append_clusters(std::as_bytes(std::span(l1_table_)));
+  const ImageChecksum checksum{options_.image_bytes, l1_table_offset, crc32c_};
   write_header(l1_table_offset, append_refcounts());
   file_.close();
   check_file();
+  return checksum;
 }
 
 ByteRange Qcow2Writer::append_refcounts() {
@@ -154,8 +133,7 @@ void Qcow2Writer::write_header(uint64_t l1_table_offset, ByteRange refcount_tabl
   if (!options_.backing_name.empty()) {
     header.backing_name_offset = sizeof(header);
     header.backing_name_bytes = options_.backing_name.size();
-    header.extension_type = kBackingFormatExtension;
-    header.extension_bytes = kBackingFormat.size();
+    header.extension = {kBackingFormatExtension, kBackingFormat.size()};
     std::ranges::copy(kBackingFormat, header.backing_format.begin());
   }
   file_.seekp(0);
@@ -173,6 +151,7 @@ uint64_t Qcow2Writer::append_clusters(std::span<const std::byte> bytes) {
 
 void Qcow2Writer::write_bytes(std::span<const std::byte> bytes) {
   file_.write(reinterpret_cast<const char*>(bytes.data()), std::ssize(bytes));
+  crc32c_ = compute_crc32c(bytes, crc32c_);
   check_file();
 }
 

@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "backup/image_chain.h"
 #include "base/types.h"
 #include "config/files.h"
 
@@ -36,7 +37,7 @@ class Qcow2Writer {
   void write_data(uint64_t offset, std::span<const char> data);
   void write_zeros(ByteRange range);
   /// Adds the metadata, and closes the file without a sync.
-  void finish_file();
+  ImageChecksum finish_file();
 
  private:
   using Table = std::vector<boost::endian::big_uint64_t>;
@@ -55,6 +56,7 @@ class Qcow2Writer {
   const Options options_;
   std::ofstream file_;
   uint64_t file_bytes_ = 0;
+  uint32_t crc32c_ = 0;
   Table l1_table_;
   /// Empty until it has an entry.
   Table l2_table_;

@@ -3,6 +3,7 @@
 #include <libnbd.h>
 
 #include <algorithm>
+#include <cstring>
 #include <deque>
 
 #include "backup/progress_bar.h"
@@ -11,6 +12,8 @@ namespace flowdisk::backup {
 namespace {
 
 constexpr uint64_t kMaxChunkBytes = 1 * kMiB;
+/// An import stores no aligned block of this size that has only zeros.
+constexpr size_t kZeroBlockBytes = 4 * kKiB;
 /// For each connection.
 constexpr uint64_t kMaxInFlightBytes = 16 * kMiB;
 constexpr size_t kMaxInFlightCount = 128;
@@ -73,6 +76,21 @@ class CommandQueue {
   uint64_t in_flight_bytes_ = 0;
 };
 
+/// Returns the length of the leading blocks that are all zero or all not, and which they are.
+std::pair<size_t, bool> find_uniform_prefix(std::span<const char> data) {
+  const auto is_zero_block = [&](size_t start) {
+    static constexpr std::array<char, kZeroBlockBytes> kZeros{};
+    const size_t length = std::min(kZeroBlockBytes, data.size() - start);
+    return std::memcmp(&data[start], kZeros.data(), length) == 0;
+  };
+  const bool is_zero = is_zero_block(0);
+  size_t length = kZeroBlockBytes;
+  while (length < data.size() && is_zero_block(length) == is_zero) {
+    length += kZeroBlockBytes;
+  }
+  return {std::min(length, data.size()), is_zero};
+}
+
 void read_chunks(CommandQueue reads, const RangeList& ranges) {
   for (const ByteRange& range : ranges.get_ranges()) {
     for (uint64_t offset = range.offset; offset < range.end(); offset += kMaxChunkBytes) {
@@ -98,11 +116,16 @@ void copy_ranges(const NbdImage& source, const NbdImage& destination, const Rang
   ProgressBar progress("copying ", ranges.count_bytes());
   const auto on_copied = [&](const Chunk& chunk) { progress.add_bytes(chunk.data.size()); };
   CommandQueue writes(destination, {&source, &destination}, on_copied);
-  const auto on_read = [&](Chunk chunk) {
-    if (std::ranges::count(chunk.data, 0) == std::ssize(chunk.data)) {
-      on_copied(chunk);
-    } else {
-      writes.start_write(std::move(chunk));
+  const auto on_read = [&](const Chunk& chunk) {
+    for (std::span<const char> rest = chunk.data; !rest.empty();) {
+      const auto [length, is_zero] = find_uniform_prefix(rest);
+      if (is_zero) {
+        progress.add_bytes(length);
+      } else {
+        writes.start_write(
+            {chunk.offset + chunk.data.size() - rest.size(), {rest.data(), rest.data() + length}});
+      }
+      rest = rest.subspan(length);
     }
   };
   read_chunks({source, {&source, &destination}, on_read}, ranges);

@@ -57,10 +57,10 @@ void send_or_warn(ApiClient& client, const ResolvedResource& resource, const std
 
 /// Returns the snapshot of `disk` that the file of --backing holds.
 Document find_backing_snapshot(const Arguments& arguments, ApiClient& client,
-                               const Document& snapshot) {
-  const auto chain = backup::inspect_image_chain(arguments.get_string("--backing"), "qcow2");
-  backup::check_image_chain(chain);
-  const std::optional<backup::ImageLabel>& label = chain.front().label;
+                               const Document& snapshot, const backup::NewImageFile& file) {
+  const backup::ImageInfo image = file.inspect_backing_file(arguments.get_string("--backing"));
+  const uint64_t size_bytes = image.metadata.header.image_bytes;
+  const std::optional<backup::ImageLabel>& label = image.label;
   if (!label) {
     arguments.fail("--backing", "expected a file from 'flowdisk snapshot export'");
   }
@@ -69,10 +69,9 @@ Document find_backing_snapshot(const Arguments& arguments, ApiClient& client,
       continue;
     }
     // Beyond the older size, unwritten sectors must read as zeros.
-    if (chain.front().size_bytes != base.at("size_bytes")) {
-      arguments.fail("--backing",
-                     fmt::format("its size is {}, expected {}", chain.front().size_bytes,
-                                 base.at("size_bytes").dump()));
+    if (size_bytes != base.at("size_bytes")) {
+      arguments.fail("--backing", fmt::format("its size is {}, expected {}", size_bytes,
+                                              base.at("size_bytes").dump()));
     }
     return base;
   }
@@ -102,7 +101,7 @@ void export_snapshot(const Arguments& arguments) {
   backup::ExportBase base;
   Document body{{"host", host}};
   if (arguments.contains("--backing")) {
-    const Document older = find_backing_snapshot(arguments, client, snapshot);
+    const Document older = find_backing_snapshot(arguments, client, snapshot, file);
     base = {arguments.get_string("--backing"), older.at("name")};
     label.base_id = older.at("id");
     body["since"] = base.bitmap_name;
@@ -125,8 +124,7 @@ void export_snapshot(const Arguments& arguments) {
                       label.base_id);
   }
   try {
-    const uint64_t copied_bytes = backup::export_image(attachment.at("nbd_uri"), file, base);
-    file.publish_file(label);
+    const uint64_t copied_bytes = backup::export_image(attachment.at("nbd_uri"), file, base, label);
     print_result(arguments, {{"copied_bytes", copied_bytes}}, "");
   } catch (const backup::ConnectionFailure&) {
     is_connection_lost = true;
@@ -141,14 +139,14 @@ void import_disk(const Arguments& arguments) {
   const std::string& host = arguments.get_name("--host");
   const std::string format =
       arguments.contains("--format") ? arguments.get_choice("--format", {"qcow2", "raw"}) : "qcow2";
-  const std::vector<backup::ImageInfo> chain = backup::inspect_image_chain(file, format);
-  if (!arguments.contains("--trust-chain")) {
-    backup::check_image_chain(chain);
-  }
-  if (chain.front().size_bytes == 0) {
+  const backup::NbdImage source =
+      backup::open_image(file, format,
+                         arguments.contains("--trust-chain") ? backup::ChainUse::kTrustedImport
+                                                             : backup::ChainUse::kImport);
+  if (source.get_size() == 0) {
     arguments.fail("FILE", "the image is empty");
   }
-  Document body{{"name", arguments.get_name()}, {"size_bytes", chain.front().size_bytes}};
+  Document body{{"name", arguments.get_name()}, {"size_bytes", source.get_size()}};
   if (arguments.contains("--serial")) {
     body["serial"] = arguments.get_string("--serial");
   }
@@ -164,7 +162,7 @@ void import_disk(const Arguments& arguments) {
   };
   const Document attachment =
       Document::parse(get_or_throw(send_change(client, disk, "POST", "/attach", {{"host", host}})));
-  const uint64_t copied_bytes = backup::import_image(file, format, attachment.at("nbd_uri"));
+  const uint64_t copied_bytes = backup::import_image(source, attachment.at("nbd_uri"));
   std::move(purge).Cancel();
   send_or_warn(client, disk, "POST", "/detach", Document::object());
   print_result(arguments, {{"copied_bytes", copied_bytes}}, "");
@@ -191,7 +189,8 @@ Command create_import_command() {
                kLocalHostOption,
                {"--format", "qcow2 (default) or raw"},
                {"--reserve-space", "As for 'disk create'", kFlag},
-               {"--trust-chain", "Accept backing files that were merged or rebased", kFlag},
+               {"--trust-chain", "Read any file that the image names, and accept changed exports",
+                kFlag},
                kSerialOption,
                kPolicyOption}),
           import_disk};

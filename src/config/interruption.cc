@@ -15,7 +15,10 @@ std::atomic<int> received_signal = 0;
 
 void install_interruption_handlers() {
   for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGPIPE}) {
-    std::signal(number, [](int signal_number) { received_signal = signal_number; });
+    // `nohup` passes on SIG_IGN.
+    if (number != SIGHUP || std::signal(number, SIG_IGN) != SIG_IGN) {
+      std::signal(number, [](int signal_number) { received_signal = signal_number; });
+    }
   }
 }
 

@@ -6,6 +6,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
+
 #include "config/failure.h"
 #include "config/files.h"
 #include "linux/file_descriptor.h"
@@ -21,8 +23,9 @@ std::string read_memory_file(const FileDescriptor& file) {
 
 }  // namespace
 
-std::string run_program(std::vector<std::string> words, std::string_view description,
-                        std::string_view input) {
+ProgramResult execute_program(std::vector<std::string> words, std::string_view input) {
+  // With an inherited SIG_IGN, the kernel would discard the exit status.
+  std::signal(SIGCHLD, SIG_DFL);
   std::vector<char*> pointers;
   pointers.reserve(words.size() + 1);
   for (std::string& word : words) {
@@ -46,12 +49,20 @@ std::string run_program(std::vector<std::string> words, std::string_view descrip
   if (errno != 0 || waitpid(pid, &status, 0) != pid) {
     throw Failure("program '{}': {}", words[0], describe_errno());
   }
-  if (status != 0) {
-    std::string message = read_memory_file(streams[STDERR_FILENO]);
-    absl::StripAsciiWhitespace(&message);
-    throw Failure("'{}' failed: {}", description, message);
+  ProgramResult result{WIFEXITED(status) ? WEXITSTATUS(status) : -1,
+                       read_memory_file(streams[STDOUT_FILENO]),
+                       read_memory_file(streams[STDERR_FILENO])};
+  absl::StripAsciiWhitespace(&result.errors);
+  return result;
+}
+
+std::string run_program(std::vector<std::string> words, std::string_view description,
+                        std::string_view input) {
+  ProgramResult result = execute_program(std::move(words), input);
+  if (result.exit_status != 0) {
+    throw Failure("'{}' failed: {}", description, result.errors);
   }
-  return read_memory_file(streams[STDOUT_FILENO]);
+  return std::move(result.output);
 }
 
 }  // namespace flowdisk

@@ -176,7 +176,8 @@ def test_message_with_too_many_elements_is_refused(shared_cluster):
 def test_server_closes_the_connection_of_a_viewer(shared_cluster):
     context = shared_cluster.create_tls_context("viewer")
     with shared_cluster.expect_log_message("server-0", "viewer.*only the REST API"):
-        send_and_wait_for_close(connect_tls(shared_cluster, "servers", "address", context, 0), b"")
+        client = WireClient(connect_tls(shared_cluster, "servers", "address", context, 0))
+        send_and_wait_for_close(client.connection, b"")
 
 
 @pytest.mark.parametrize("node", ["manager-0", "manager-1"])

@@ -234,6 +234,16 @@ def test_import_names_an_empty_image(cluster, tmp_path):
     expect_error(cluster, "empty.raw': the image is empty", *arguments)
 
 
+def test_import_stores_no_zero_blocks(cluster, tmp_path):
+    image = tmp_path / "allocated.raw"
+    blocks = [random.randbytes(4 * KIB) + bytes(252 * KIB) for _ in range(32)]
+    image.write_bytes(b"".join(blocks) + random.randbytes(512))
+    cluster.run("disk", "import", "sparse", image, format="raw", host="host-0")
+    uri = cluster.attach_disk("sparse")
+    run_program("qemu-img", "compare", "-f", "raw", "-F", "raw", image, uri)
+    assert cluster.run_json("disk", "show", "sparse")["used_bytes"] < 256 * KIB
+
+
 def test_import_into_a_full_pool_leaves_no_disk(start_cluster, tmp_path):
     cluster = start_cluster(servers=2, managers=1, etcd=1, server_size="64M", server_iops=0)
     image = tmp_path / "image.raw"

@@ -63,7 +63,7 @@ def create_images(directory, raw_path):
         run_program("qemu-img", "convert", "-f", "raw", "-O", name, "-o", option, raw_path, path)
         yield path, [], True
         run_program("qemu-img", "create", "-f", "qcow2", "-b", path.name, "-F", name, overlay_path)
-        yield overlay_path, [], False
+        yield overlay_path, ["--trust-chain"], False
     path = directory / "encrypted.qcow2"
     secret = ["--object", "secret,id=key,data=example"]
     options = "encrypt.format=luks,encrypt.key-secret=key,encrypt.iter-time=10"

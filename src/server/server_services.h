@@ -47,11 +47,11 @@ class ServerServices {
   SyncPlanner planner_;
   FormerCopyOfferer offerer_{context_, monitor_.get_links()};
   GroupCollector collector_{context_, monitor_.get_links()};
-  SpaceBalancer space_balancer_{context_, monitor_, planner_};
+  ExtentCollector extent_collector_{context_};
+  SpaceBalancer space_balancer_{context_, monitor_, planner_, extent_collector_};
   RepairQueue repairs_;
   TornWriteRecovery torn_writes_{context_, monitor_.get_links()};
   Scrubber scrubber_;
-  ExtentCollector extent_collector_{context_};
   IoService io_;
   ConnectionTable connections_;
   AddressListeners listeners_;

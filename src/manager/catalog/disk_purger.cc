@@ -12,7 +12,7 @@ constexpr Duration kReviewInterval = 1s;
 /// Lets a server move groups away, and remove the disks that an operator has just purged.
 constexpr Duration kShortageDelay = 2s;
 /// A rebuild or a move takes space for a while: until servers return or the old copies go. So do
-/// other files on a server's file system.
+/// other files on a server's file system, and the data of deleted snapshots until it is collected.
 constexpr Duration kTemporaryShortageDelay = 10min;
 /// Covers the servers' poll of the revocations and their removal of the data.
 constexpr Duration kRequestInterval = 5s;
@@ -21,8 +21,8 @@ constexpr double kReliefShare = 0.01;
 /// Bounds the catalog and a new leader's load time.
 constexpr size_t kMaxDeletedDiskCount = 100'000;
 
-/// Only stored data and reserved space count: no forecast of a rebuild, and no tombstones that
-/// await a merge.
+/// Only stored data and reserved space count: no forecast of a rebuild, no tombstones that await a
+/// merge, and no data that a rollback has discarded.
 struct Shortage {
   double used_bytes = 0;
   /// The ratio of `used_bytes` to the server's whole usage.
@@ -39,7 +39,8 @@ std::optional<Shortage> find_shortage(const pb::ServerReport& report) {
   }
   const auto total_bytes = static_cast<double>(report.used_bytes() + report.reserved_bytes());
   const double home_share = report.home_bytes() / std::max(1.0, total_bytes);
-  const double used_bytes = total_bytes - report.unmerged_tombstone_bytes();
+  const double used_bytes =
+      total_bytes - report.unmerged_tombstone_bytes() - report.disk_usages().discarded_bytes();
   for (const Shortage shortage :
        {Shortage(home_share * used_bytes, home_share, report.data_limit_bytes(), true),
         Shortage(used_bytes, 1, report.capacity_bytes(), false)}) {
@@ -108,7 +109,8 @@ std::vector<ServerId> DiskPurger::update_shortages() {
     if (!shortage) {
       shortage_starts_.erase(server);
     } else if (review_time_ - shortage_starts_.emplace(server, review_time_).first->second >=
-               (shortage->is_of_home_groups && !is_moving && !report->is_limit_reduced()
+               (shortage->is_of_home_groups && !is_moving && !report->is_limit_reduced() &&
+                        !report->has_collection_backlog()
                     ? kShortageDelay
                     : kTemporaryShortageDelay)) {
       full_servers.push_back(server);

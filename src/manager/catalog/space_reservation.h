@@ -15,8 +15,25 @@ inline pb::SpaceReservation derive_space_reservation(const pb::DiskRecord& disk)
     reservation.set_first_layer(
         find_lowest_hidden_layer(disk.layers(), disk.layers().sealed_layer()));
     reservation.set_placement_seed(get_placement_seed(disk.id(), disk.view()));
+    *reservation.mutable_predecessors() = disk.space_reservation().predecessors();
   }
   return reservation;
+}
+
+/// Gives the new record `successor` the room of the data that the rollback of `disk` discards.
+inline void inherit_reserved_room(const pb::DiskRecord& disk, pb::DiskRecord& successor) {
+  // Bounds the record. An earlier rollback's data that still awaits its erasure then counts twice.
+  constexpr int kMaxPredecessorCount = 4;
+  if (!disk.has_reserved_space()) {
+    return;
+  }
+  const pb::SpaceReservation previous = derive_space_reservation(disk);
+  auto& predecessors = *successor.mutable_space_reservation()->mutable_predecessors();
+  predecessors.Add()->set_disk(disk.id());
+  predecessors[0].set_first_layer(previous.first_layer());
+  predecessors.Add(previous.predecessors().begin(),
+                   previous.predecessors().begin() +
+                       std::min(previous.predecessors_size(), kMaxPredecessorCount - 1));
 }
 
 /// The reservations that a change adds or enlarges.

@@ -49,6 +49,18 @@ void ExtentCollector::handle_map() {
   }
 }
 
+bool ExtentCollector::has_backlog() const {
+  if (!marked_layers_.empty() || (scan_ && !scanned_write_)) {
+    return true;
+  }
+  for (GroupId group = 0; group < collectable_groups_.size(); ++group) {
+    if (!collectable_groups_[group] && context_.maps.find_own_member(group) != nullptr) {
+      return !context_.access.get_layers().is_empty();
+    }
+  }
+  return false;
+}
+
 void ExtentCollector::mark_group(GroupId group) {
   std::optional<DiskId> marked_disk;
   context_.store.visit_layer_bytes(group, 0, [&](DiskId disk, LayerId, uint64_t) {
@@ -182,9 +194,8 @@ void ExtentCollector::submit_commit() {
   };
   auto on_committed = [this](bool) {
     has_job_ = false;
-    const bool has_backlog =
-        scan_ || !marked_layers_.empty() || pending_writes_.size() >= kStepCost;
-    step_timer_.start_after(has_backlog ? Duration::zero() : kConfirmationDelay);
+    const bool has_work = scan_ || !marked_layers_.empty() || pending_writes_.size() >= kStepCost;
+    step_timer_.start_after(has_work ? Duration::zero() : kConfirmationDelay);
   };
   context_.device.submit(
       tag, std::make_unique<CallbackJob<bool>>(lifetime_.get_token(), commit, on_committed));

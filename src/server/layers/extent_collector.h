@@ -19,6 +19,8 @@ class ExtentCollector {
   ~ExtentCollector();
 
   void handle_map();
+  /// Returns true while a released layer may have unreadable data for which no scan has looked.
+  bool has_backlog() const;
 
  private:
   struct PendingWrite {

@@ -121,6 +121,9 @@ void ReservationFollower::update_disk(DiskId disk) {
     total.set_size_bytes(std::max(total.size_bytes(), entry->second.size_bytes()));
     total.set_first_layer(std::max(total.first_layer(), entry->second.first_layer()));
     total.set_placement_seed(entry->second.placement_seed());
+    if (total.predecessors().empty()) {
+      *total.mutable_predecessors() = entry->second.predecessors();
+    }
   }
   context_.data_limit.get_reserved_space().set_reservation(total);
 }

@@ -4,12 +4,32 @@
 
 namespace flowdisk {
 
+uint64_t count_layer_bytes(const BlockStore& store, GroupId group, DiskId disk,
+                           uint32_t first_layer) {
+  uint64_t byte_count = 0;
+  store.visit_layer_bytes(group, disk, [&](DiskId owner, LayerId layer, uint64_t layer_bytes) {
+    byte_count += owner == disk && layer >= first_layer ? layer_bytes : 0;
+    return owner == disk;
+  });
+  return byte_count;
+}
+
 void ReservedSpace::set_reservation(const pb::SpaceReservation& reservation) {
   const bool is_first = reservations_.empty();
   const pb::SpaceReservation previous =
       std::exchange(reservations_[reservation.disk()], reservation);
+  for (const auto& predecessor : previous.predecessors()) {
+    if (const auto entry = successors_.find(predecessor.disk());
+        entry != successors_.end() && entry->second == reservation.disk()) {
+      successors_.erase(entry);
+    }
+  }
+  for (const auto& predecessor : reservation.predecessors()) {
+    successors_[predecessor.disk()] = reservation.disk();
+  }
   if (previous.size_bytes() != reservation.size_bytes() ||
-      previous.first_layer() != reservation.first_layer()) {
+      previous.first_layer() != reservation.first_layer() ||
+      previous.predecessors_size() != reservation.predecessors_size()) {
     for (auto& [id, group] : groups_) {
       add_to_totals(group, -1);
       group.reserved_bytes +=
@@ -56,6 +76,25 @@ void ReservedSpace::record_change(GroupId group, DiskId disk) {
   if (reservations_.contains(disk)) {
     changed_partitions_.emplace(group, disk);
   }
+  if (const auto successor = successors_.find(disk); successor != successors_.end()) {
+    changed_partitions_.emplace(group, successor->second);
+  }
+}
+
+uint64_t ReservedSpace::count_inherited_bytes() {
+  update_counts();
+  uint64_t byte_count = 0;
+  for (const auto& [id, group] : groups_) {
+    for (const auto& [disk, written_bytes] : group.disk_bytes) {
+      if (const pb::SpaceReservation& reservation = reservations_.at(disk);
+          !reservation.predecessors().empty()) {
+        byte_count +=
+            written_bytes -
+            std::min(written_bytes, count_layer_bytes(store_, id, disk, reservation.first_layer()));
+      }
+    }
+  }
+  return byte_count;
 }
 
 uint64_t ReservedSpace::get_unwritten_bytes(GroupId group) {
@@ -74,11 +113,10 @@ uint64_t ReservedSpace::count_reserved_bytes(const pb::SpaceReservation& reserva
 void ReservedSpace::count_written_bytes(const pb::SpaceReservation& reservation, GroupId id,
                                         Group& group) {
   const DiskId disk = reservation.disk();
-  uint64_t byte_count = 0;
-  store_.visit_layer_bytes(id, disk, [&](DiskId owner, LayerId layer, uint64_t layer_bytes) {
-    byte_count += owner == disk && layer >= reservation.first_layer() ? layer_bytes : 0;
-    return owner == disk;
-  });
+  uint64_t byte_count = count_layer_bytes(store_, id, disk, reservation.first_layer());
+  for (const auto& predecessor : reservation.predecessors()) {
+    byte_count += count_layer_bytes(store_, id, predecessor.disk(), predecessor.first_layer());
+  }
   // Two layers hold one sector until the lower one is collected.
   byte_count = std::min(byte_count, count_reserved_bytes(reservation, id));
   group.written_bytes += byte_count - std::exchange(group.disk_bytes[disk], byte_count);

@@ -11,6 +11,10 @@
 
 namespace flowdisk {
 
+/// Counts the data of `disk` from `first_layer` on.
+uint64_t count_layer_bytes(const BlockStore& store, GroupId group, DiskId disk,
+                           uint32_t first_layer);
+
 /// Covers the groups of which this server is a home server or stays a member. The counts are exact
 /// at every call, so a write or a trim of such a disk changes no other disk's room.
 class ReservedSpace {
@@ -28,6 +32,8 @@ class ReservedSpace {
   uint64_t get_unwritten_bytes(GroupId group);
   /// Returns the stored data that reservations cover.
   uint64_t get_written_bytes() { return update_counts().written_bytes; }
+  /// Returns the part of that which is of predecessors. It becomes unwritten when it is erased.
+  uint64_t count_inherited_bytes();
 
  private:
   struct Totals {
@@ -53,6 +59,8 @@ class ReservedSpace {
   const BlockStore& store_;
   const MapReplica& maps_;
   absl::flat_hash_map<DiskId, pb::SpaceReservation> reservations_;
+  /// By predecessor: the disk whose reservation names it.
+  absl::flat_hash_map<DiskId, DiskId> successors_;
   /// Empty while `reservations_` is.
   absl::btree_map<GroupId, Group> groups_;
   absl::flat_hash_set<std::pair<GroupId, DiskId>> changed_partitions_;

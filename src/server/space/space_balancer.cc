@@ -50,8 +50,8 @@ void add_unreported_groups(const pb::ClusterMap& map, std::span<const double> gr
 }  // namespace
 
 SpaceBalancer::SpaceBalancer(const ServerContext& context, PeerMonitor& monitor,
-                             SyncPlanner& planner)
-    : context_(context), monitor_(monitor), planner_(planner) {
+                             SyncPlanner& planner, const ExtentCollector& collector)
+    : context_(context), monitor_(monitor), planner_(planner), collector_(collector) {
   context_.data_limit.set_outdated_bytes_source(
       std::bind_front(&SyncPlanner::estimate_outdated_bytes, &planner));
   update_data_limit();
@@ -114,6 +114,7 @@ void SpaceBalancer::report_space(pb::ServerReport& report, bool has_unmerged_tom
   report.set_data_limit_bytes((is_limit_estimated_ ? 1 : context_.data_limit.get_share()) *
                               usage.capacity_bytes);
   report.set_is_limit_reduced(is_limit_reduced_);
+  report.set_has_collection_backlog(collector_.has_backlog());
   uint64_t complete_bytes = 0;
   uint64_t unwritten_bytes = 0;
   uint32_t complete_count = 0;
@@ -134,7 +135,28 @@ void SpaceBalancer::report_space(pb::ServerReport& report, bool has_unmerged_tom
         usages[disk] = used_bytes;
       }
     }
+    report.mutable_disk_usages()->set_discarded_bytes(count_discarded_bytes(*request));
   }
+}
+
+uint64_t SpaceBalancer::count_discarded_bytes(const pb::DiskUsageRequest& request) const {
+  const absl::flat_hash_set<DiskId> requested_disks(request.disks().begin(), request.disks().end());
+  const LayerRegistry& layers = context_.access.get_layers();
+  uint64_t byte_count = 0;
+  for (const DiskId disk : layers.list_disks()) {
+    const pb::LayerTable& table = layers.get_table(disk);
+    if (!is_released(table, kMaxLayer) || requested_disks.contains(disk)) {
+      continue;
+    }
+    const LayerId first_layer = find_lowest_hidden_layer(table, kMaxLayer);
+    for (int group = 0; group < context_.maps.get_map().groups_size(); ++group) {
+      byte_count += count_layer_bytes(context_.store, group, disk, first_layer);
+    }
+  }
+  // The reservation of a successor may arrive before the release of these layers.
+  byte_count -=
+      std::min(byte_count, context_.data_limit.get_reserved_space().count_inherited_bytes());
+  return compute_metadata_factor() * byte_count;
 }
 
 void SpaceBalancer::review_space() {

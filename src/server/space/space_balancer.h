@@ -7,13 +7,15 @@
 
 #include "placement/rebuild_space.h"
 #include "protocol/control.pb.h"
+#include "server/layers/extent_collector.h"
 #include "server/sync/sync_planner.h"
 
 namespace flowdisk {
 
 class SpaceBalancer {
  public:
-  SpaceBalancer(const ServerContext& context, PeerMonitor& monitor, SyncPlanner& planner);
+  SpaceBalancer(const ServerContext& context, PeerMonitor& monitor, SyncPlanner& planner,
+                const ExtentCollector& collector);
 
   /// Sets the fields of `report` that describe this server's space.
   void report_space(pb::ServerReport& report, bool has_unmerged_tombstones);
@@ -24,6 +26,8 @@ class SpaceBalancer {
   void review_space();
   void update_data_limit();
   uint64_t count_data_bytes() const;
+  /// See `pb::DiskUsages`.
+  uint64_t count_discarded_bytes(const pb::DiskUsageRequest& request) const;
   /// Returns the ratio of the store's used bytes to its data bytes.
   double compute_metadata_factor() const;
   /// Returns the space that each group will take here, with its reserved space: 0 unless this
@@ -34,6 +38,7 @@ class SpaceBalancer {
   const ServerContext context_;
   PeerMonitor& monitor_;
   SyncPlanner& planner_;
+  const ExtentCollector& collector_;
   RebuildSpace rebuild_space_;
   /// An active server has not reported its capacity since this process started.
   bool is_limit_estimated_ = true;

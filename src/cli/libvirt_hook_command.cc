@@ -87,17 +87,20 @@ class HostAttachments {
            existing.vhost_user_socket() == socket_path;
   }
 
-  /// Fails if another host may have saved a fenced VM of `disk`. Returns the manager's reply.
-  Document check_fenced_hosts(const std::string& disk, bool has_saved_vm) {
-    return Document::parse(get_or_throw(
-        send_request(disk, "check-restore", {{"host", host_}, {"has_saved_vm", has_saved_vm}})));
+  /// Fails if a host may have saved a fenced VM of `disk`. Returns the manager's reply.
+  Document check_fenced_hosts(const std::string& disk) {
+    return Document::parse(get_or_throw(send_request(disk, "check-restore", {{"host", host_}})));
+  }
+
+  /// Returns true if a manager answers, and `check_fenced_hosts` would succeed.
+  bool has_no_fenced_host(const std::string& disk) {
+    return !is_manager_unavailable_ && send_request(disk, "check-restore", {{"host", host_}});
   }
 
   /// Returns true if the export with `socket_path` has ended without force. Fails as
   /// `check_fenced_hosts` does.
-  bool was_detached_without_force(const std::string& disk, const Path& socket_path,
-                                  bool has_saved_vm) {
-    const Document reply = check_fenced_hosts(disk, has_saved_vm);
+  bool was_detached_without_force(const std::string& disk, const Path& socket_path) {
+    const Document reply = check_fenced_hosts(disk);
     const Document generation = reply.value("detached_export_generation", Document());
     if (generation.is_null()) {
       return false;
@@ -206,12 +209,15 @@ void check_restore(const Arguments& arguments, const Domain& domain) {
   for (const std::string& disk : domain.list_disks()) {
     const libvirt::StopRecords records = open_stop_records(arguments, domain);
     HostAttachments attachments(arguments);
-    const bool has_saved_vm = records.has_save_mark(disk);
     if (const auto record = records.find_socket(disk); !record) {
-      attachments.check_fenced_hosts(disk, has_saved_vm);
-    } else if (!attachments.has_export(disk, record->socket_path) &&
-               (!record->did_socket_exist ||
-                !attachments.was_detached_without_force(disk, record->socket_path, has_saved_vm))) {
+      attachments.check_fenced_hosts(disk);
+    } else if (attachments.has_export(disk, record->socket_path)) {
+      // The image need not be the one that this host has saved.
+      if (!records.is_socket_checked(disk, record->socket_path)) {
+        attachments.check_fenced_hosts(disk);
+      }
+    } else if (!record->did_socket_exist ||
+               !attachments.was_detached_without_force(disk, record->socket_path)) {
       throw Failure(
           "the saved VM may be fenced, because its attachment of disk '{}' has ended; discard the "
           "saved state, or if no other VM has used the disk since, delete '{}'",
@@ -229,6 +235,14 @@ void link_disk(HostAttachments& attachments, const std::string& disk, const Doma
   libvirt::link_socket(disk, socket_path);
 }
 
+/// Lets a later restore on the same export proceed without a manager.
+void record_fence_check(const Arguments& arguments, HostAttachments& attachments,
+                        const std::string& disk, const Domain& domain) {
+  if (attachments.has_no_fenced_host(disk)) {
+    open_stop_records(arguments, domain).store_checked_socket(disk, libvirt::get_linked_socket(disk));
+  }
+}
+
 /// After a failure libvirt calls "release", which undoes the completed part.
 void attach_disks(const Arguments& arguments, const Domain& domain) {
   const std::vector<std::string> disks = domain.list_disks();
@@ -239,6 +253,9 @@ void attach_disks(const Arguments& arguments, const Domain& domain) {
   HostAttachments attachments(arguments);
   for (const std::string& disk : disks) {
     link_disk(attachments, disk, domain, is_migration);
+  }
+  for (const std::string& disk : disks) {
+    record_fence_check(arguments, attachments, disk, domain);
   }
 }
 
@@ -271,6 +288,7 @@ void plug_disk(const Arguments& arguments, const Domain& domain) {
     }
   };
   link_disk(attachments, disk, domain, /*is_migration=*/false);
+  record_fence_check(arguments, attachments, disk, domain);
   if (!has_watcher) {
     watch_migrations(arguments, domain);
   }

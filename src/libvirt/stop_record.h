@@ -40,7 +40,10 @@ class StopRecords {
     return StopRecord{contents.substr(0, line_end), line_end != std::string::npos};
   }
 
-  void remove_socket(const std::string& disk) const { std::filesystem::remove(get_path(disk)); }
+  void remove_socket(const std::string& disk) const {
+    std::filesystem::remove(get_path(disk));
+    std::filesystem::remove(get_check_path(disk));
+  }
 
   /// The mark says that the domain's last run on this host ended in a save. A failed start keeps
   /// it.
@@ -55,7 +58,19 @@ class StopRecords {
     std::filesystem::remove(get_save_mark_path(disk));
   }
 
+  /// A manager has listed no fenced host while the disk had the export with `socket_path`. A forced
+  /// move to this host gives it another export.
+  void store_checked_socket(const std::string& disk, const Path& socket_path) const {
+    create_directory_tree(directory_);
+    write_private_file(get_check_path(disk), socket_path.native());
+  }
+  bool is_socket_checked(const std::string& disk, const Path& socket_path) const {
+    const Path path = get_check_path(disk);
+    return std::filesystem::exists(path) && read_file(path) == socket_path.native();
+  }
+
  private:
+  Path get_check_path(const std::string& disk) const { return get_path(disk + "+checked"); }
   Path get_save_mark_path(const std::string& disk) const { return get_path(disk + "+saved"); }
 
   const Path directory_;

@@ -246,14 +246,17 @@ def test_image_of_a_fenced_vm_is_refused_on_another_host(cluster, directory, hos
     fenced.run_virsh("save", "payments", directory / "fenced.image")
     expect_refusal(fenced.run_virsh("create", domain, check=False), 'attached to host "host-1"')
     successor.run_virsh("save", "payments", directory / "successor.image")
-    successor.run_virsh("restore", directory / "successor.image")
-    successor.run_virsh("destroy", "payments")
     for host in (successor, third):
+        result = host.run_virsh("restore", directory / "fenced.image", check=False)
+        expect_refusal(result, "may be fenced")
+    fenced.run_virsh("create", domain)
+    fenced.run_virsh("destroy", "payments")
+    for host in hosts:
         result = host.run_virsh("restore", directory / "fenced.image", check=False)
         expect_refusal(result, "may be fenced")
 
     cluster.run("disk", "detach", "payments", host="host-0")
-    successor.run_virsh("create", domain)
+    successor.run_virsh("restore", directory / "successor.image")
     successor.run_virsh("save", "payments", directory / "successor.image")
     third.run_virsh("restore", directory / "successor.image")
     assert list_exports(cluster) == [("host-2", 1)]
@@ -270,6 +273,19 @@ def test_restore_without_a_manager_needs_the_host_that_saved(cluster, directory,
     cluster.control("kill", "manager-0")
     hosts[0].run_virsh("save", "payments", image)
     expect_refusal(hosts[1].run_virsh("restore", image, check=False), "no leading manager")
+
+
+def test_fenced_image_is_refused_without_a_manager_on_the_host_that_saved(cluster, directory, hosts):
+    fenced, successor, _ = hosts
+    domain = write_domain(directory)
+    fenced.run_virsh("create", domain)
+    cluster.attach_disk("payments", "host-1", force=True)
+    successor.run_virsh("create", domain)
+    fenced.run_virsh("save", "payments", directory / "fenced.image")
+    cluster.control("kill", "manager-0")
+    successor.run_virsh("save", "payments", directory / "successor.image")
+    result = successor.run_virsh("restore", directory / "fenced.image", check=False)
+    expect_refusal(result, "no leading manager")
 
 
 def test_aborted_migration_leaves_the_disk_on_the_source(cluster, directory, hosts):

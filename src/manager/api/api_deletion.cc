@@ -102,7 +102,7 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_migration_epoch(deleted->migration_epoch());
   disk.set_revocation_sequence(deleted->revocation_sequence());
   disk.set_space_reservation_sequence(deleted->space_reservation_sequence());
-  *disk.mutable_fenced_hosts() = deleted->fenced_hosts();
+  copy_fenced_hosts(*deleted, disk);
   disk.set_has_libvirt_domain(deleted->has_libvirt_domain());
   disk.set_libvirt_domain_uuid(deleted->libvirt_domain_uuid());
   disk.set_minimum_attach_epoch(deleted->minimum_attach_epoch());

@@ -126,7 +126,13 @@ Result<bool> end_unreported_export(const LeaderState& state, const DetachRequest
 Result<> plan_detachment_without_export(const ApiCall& call, const DetachRequest& request,
                                         pb::DiskRecord disk, CatalogChange& change) {
   const std::string& host = request.host;
-  const bool was_fenced = remove_fenced_host(disk, host);
+  bool was_fenced = remove_fenced_host(disk, host);
+  // Release 0.3.0 has not recorded this at the forced detachment.
+  if (was_fenced && host == disk.previous_host() && disk.host().empty()) {
+    disk.set_is_previous_host_fenced(true);
+  }
+  // A hook does not know whether an image still exists.
+  was_fenced |= call.client.role != Role::kHook && remove_fenced_image(disk, host);
   if (!was_fenced && !disk.host().empty() && !request.is_conditional) {
     return make_error(ErrorCode::kConflict, "disk {} is attached to host {}, not to host {}",
                       quote_text(disk.name()), quote_text(disk.host()), quote_text(host));
@@ -164,6 +170,9 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   pb::DiskRecord disk = before;
   const bool ends_export = !list_detached_hosts(&disk, request).empty();
   if (request.has_saved_vm && !ends_export) {
+    if (record_fenced_image(disk, host)) {
+      change.put_disk(disk);
+    }
     return {};
   }
   if (!ends_export && !host.empty()) {
@@ -185,6 +194,7 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   FLOWDISK_RETURN_IF_ERROR(check_no_clients(call, request));
   if (host.empty() || disk.standby_host().empty()) {
     disk.set_previous_host(disk.host());
+    disk.set_is_previous_host_fenced(request.is_forced);
     disk.clear_host();
   } else if (host == disk.host()) {
     FLOWDISK_RETURN_IF_ERROR(check_restored_migration(call.state, disk));
@@ -270,7 +280,8 @@ void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyC
   auto send_reply = [is_hook = call.client.role == Role::kHook, ended_socket,
                      reply = std::move(reply)](Result<Json> disk) mutable {
     if (disk && is_hook) {
-      (*disk)["ended_vhost_user_socket"] = make_nullable(*ended_socket);
+      // A hook may name any disk here, but may read none.
+      disk = Json{{"name", disk->at("name")}, {"ended_vhost_user_socket", make_nullable(*ended_socket)}};
     }
     reply(std::move(disk));
   };

@@ -13,6 +13,15 @@ constexpr Duration kOwnerConnectionTimeout = 3s;
 /// Bounds the size of a disk's record.
 constexpr int kMaxDetachedExportCount = 32;
 
+bool remove_name(google::protobuf::RepeatedPtrField<std::string>& names, const std::string& name) {
+  const auto entry = std::ranges::find(names, name);
+  if (entry == names.end()) {
+    return false;
+  }
+  names.erase(entry);
+  return true;
+}
+
 bool needs_write_access(const pb::DiskRecord& disk, const std::string& host,
                         const pb::OwnershipRequest& request) {
   return request.has_write() && get_write_access(disk, host) == pb::Attachment::WRITE_ON_REQUEST;
@@ -50,12 +59,26 @@ void record_fenced_hosts(const pb::DiskRecord& before, pb::DiskRecord& disk) {
 }
 
 bool remove_fenced_host(pb::DiskRecord& disk, const std::string& host) {
-  const auto entry = std::ranges::find(disk.fenced_hosts(), host);
-  if (entry == disk.fenced_hosts().end()) {
-    return false;
+  return remove_name(*disk.mutable_fenced_hosts(), host);
+}
+
+bool record_fenced_image(pb::DiskRecord& disk, const std::string& host) {
+  const bool is_new = std::ranges::count(disk.fenced_hosts(), host) > 0 &&
+                      std::ranges::count(disk.fenced_image_hosts(), host) == 0;
+  if (is_new) {
+    disk.add_fenced_image_hosts(host);
   }
-  disk.mutable_fenced_hosts()->erase(entry);
-  return true;
+  return is_new;
+}
+
+bool remove_fenced_image(pb::DiskRecord& disk, const std::string& host) {
+  return remove_name(*disk.mutable_fenced_image_hosts(), host);
+}
+
+void copy_fenced_hosts(const pb::DiskRecord& disk, pb::DiskRecord& successor) {
+  *successor.mutable_fenced_hosts() = disk.fenced_hosts();
+  *successor.mutable_fenced_image_hosts() = disk.fenced_image_hosts();
+  successor.set_is_previous_host_fenced(disk.is_previous_host_fenced());
 }
 
 void record_detached_export(DetachedExports& exports, const std::string& host,

@@ -13,6 +13,12 @@ std::vector<std::string> list_export_hosts(const pb::DiskRecord& disk);
 void record_fenced_hosts(const pb::DiskRecord& before, pb::DiskRecord& disk);
 /// Returns true if `host` was among the `fenced_hosts`.
 bool remove_fenced_host(pb::DiskRecord& disk, const std::string& host);
+/// Adds `host` to the `fenced_image_hosts` if it is fenced. Returns true if `disk` has changed.
+bool record_fenced_image(pb::DiskRecord& disk, const std::string& host);
+/// Returns true if `host` was among the `fenced_image_hosts`.
+bool remove_fenced_image(pb::DiskRecord& disk, const std::string& host);
+/// For a record that takes the place of `disk`, whose former hosts still know its name.
+void copy_fenced_hosts(const pb::DiskRecord& disk, pb::DiskRecord& successor);
 
 using DetachedExports = google::protobuf::RepeatedPtrField<pb::DiskRecord::DetachedExport>;
 

@@ -1,5 +1,7 @@
 #include "manager/snapshots/clones.h"
 
+#include "manager/catalog/ownership.h"
+
 namespace flowdisk {
 
 SnapshotChain get_snapshot_chain(const Catalog& catalog, const pb::SnapshotRecord& snapshot) {
@@ -35,7 +37,7 @@ pb::DiskRecord derive_successor(const Catalog& catalog, const pb::DiskRecord& di
   successor.set_previous_host(disk.previous_host());
   successor.set_has_libvirt_domain(disk.has_libvirt_domain());
   successor.set_libvirt_domain_uuid(disk.libvirt_domain_uuid());
-  *successor.mutable_fenced_hosts() = disk.fenced_hosts();
+  copy_fenced_hosts(disk, successor);
   return successor;
 }
 

@@ -72,9 +72,12 @@ enum class SafetyRule : uint8_t {
   kCompareOwnDoubts,
   /// After a server's restart, a host replays the writes that no recorded position covers.
   kReplayWrites,
+  /// It also does so after an eviction, while the other copy of those writes still serves.
+  kReplayToSubstitutes,
 };
 
-inline constexpr unsigned kSafetyRuleCount = std::to_underlying(SafetyRule::kReplayWrites) + 1;
+inline constexpr unsigned kSafetyRuleCount =
+    std::to_underlying(SafetyRule::kReplayToSubstitutes) + 1;
 
 /// Bit `n` removes the rule with value `n`.
 inline thread_local uint64_t removed_safety_rules = 0;

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "base/safety_rule.h"
 #include "placement/cluster_map.h"
 #include "placement/holdings.h"
 #include "placement/unchecked_store.h"
@@ -26,18 +27,6 @@ bool has_restarted(const pb::ClusterMap& map, const Copy& copy) {
   return map.servers(static_cast<int>(copy.server)).incarnation() != copy.incarnation;
 }
 
-/// Returns true if one process has been a complete member since it acknowledged `write`. Every
-/// other member has then been compared with a copy that had the write.
-bool has_continuous_copy(const pb::ClusterMap& map, const LoggedWrite& write,
-                         ServerPredicate will_restart = select_no_server) {
-  return std::ranges::any_of(write.copies, [&](const Copy& copy) {
-    const pb::Member* member = find_member(get_group(map, write), copy.server);
-    return copy.was_complete && !has_restarted(map, copy) && !will_restart(copy.server) &&
-           member != nullptr && member->state() == pb::Member::COMPLETE &&
-           member->join_epoch() <= write.record.group_epoch;
-  });
-}
-
 /// Returns true if the group's data no longer depends on what `copy`'s process has stored.
 bool is_superseded(const pb::ClusterMap& map, const LoggedWrite& write, const Copy& copy) {
   const pb::Group& group = get_group(map, write);
@@ -50,13 +39,18 @@ bool is_superseded(const pb::ClusterMap& map, const LoggedWrite& write, const Co
                             : !is_holder(group, copy.server));
 }
 
+/// Returns true if the group may come to depend on a copy of `write` whose position no member's
+/// reply will cover. The other copy is no remedy, because its server can fail at any later time.
 bool is_suspect(const pb::ClusterMap& map, const LoggedWrite& write,
-                ServerPredicate will_restart = select_no_server) {
-  const auto may_be_rolled_back = [&](const Copy& copy) {
-    return !copy.is_settled && (has_restarted(map, copy) || will_restart(copy.server));
-  };
-  return write.copies.empty() || (std::ranges::any_of(write.copies, may_be_rolled_back) &&
-                                  !has_continuous_copy(map, write, will_restart));
+                ServerPredicate has_failed = select_no_server) {
+  if (!is_enforced(SafetyRule::kReplayToSubstitutes) && has_continuous_copy(map, write) &&
+      !std::ranges::all_of(write.copies, has_failed, &Copy::server)) {
+    return false;
+  }
+  return write.copies.empty() || std::ranges::any_of(write.copies, [&](const Copy& copy) {
+           return !copy.is_settled && (has_restarted(map, copy) || has_failed(copy.server) ||
+                                       find_member(get_group(map, write), copy.server) == nullptr);
+         });
 }
 
 /// Returns true if `write` is of another pool, or an operator has given it up.
@@ -66,6 +60,15 @@ bool is_void(const pb::ClusterMap& map, const LoggedWrite& write) {
 }
 
 }  // namespace
+
+bool has_continuous_copy(const pb::ClusterMap& map, const LoggedWrite& write) {
+  return std::ranges::any_of(write.copies, [&](const Copy& copy) {
+    const pb::Member* member = find_member(get_group(map, write), copy.server);
+    return copy.was_complete && !has_restarted(map, copy) && member != nullptr &&
+           member->state() == pb::Member::COMPLETE &&
+           member->join_epoch() <= write.record.group_epoch;
+  });
+}
 
 ReplayLog::ReplayLog(const ReplayLogConfig& config)
     : max_write_count_(config.max_write_count), records_(config.memories) {
@@ -130,9 +133,9 @@ std::vector<ServerId> ReplayLog::list_unrecorded_servers(const pb::ClusterMap& m
     }
   }
   for (const LoggedWrite& write : writes_) {
-    // A settled copy counts too, because it vouches for the other one while its process runs.
     for (const Copy& copy : write.copies) {
-      is_listed[copy.server] = is_listed[copy.server] || !has_restarted(map, copy);
+      is_listed[copy.server] =
+          is_listed[copy.server] || (!copy.is_settled && !has_restarted(map, copy));
     }
   }
   std::vector<ServerId> servers;
@@ -231,14 +234,30 @@ void ReplayLog::add_dropped_writes(const DroppedWrites& writes) {
   }
 }
 
-bool ReplayLog::may_lack_dropped_writes(const pb::ClusterMap& map, DiskId disk) const {
+std::vector<DroppedWrites> ReplayLog::list_dropped_writes(DiskId disk) const {
+  std::vector<DroppedWrites> entries;
   for (auto entry = dropped_writes_.lower_bound({disk, 0, 0});
        entry != dropped_writes_.end() && entry->second.writes.disk == disk; ++entry) {
-    if (check_rollback(map, entry->second.writes) == RollbackVerdict::kSuspect) {
-      return true;
-    }
+    entries.push_back(entry->second.writes);
   }
-  return false;
+  return entries;
+}
+
+bool ReplayLog::may_lack_dropped_writes(const pb::ClusterMap& map, DiskId disk) const {
+  return std::ranges::any_of(list_dropped_writes(disk), [&](const DroppedWrites& writes) {
+    return check_rollback(map, writes) == RollbackVerdict::kSuspect;
+  });
+}
+
+bool ReplayLog::has_dropped_writes_on_down_holder(const pb::ClusterMap& map, DiskId disk) const {
+  return std::ranges::any_of(list_dropped_writes(disk), [&](const DroppedWrites& writes) {
+    const auto server = static_cast<ServerId>(writes.server);
+    return std::cmp_less(writes.server, map.servers_size()) &&
+           check_rollback(map, writes) == RollbackVerdict::kPending &&
+           !map.servers(static_cast<int>(server)).is_up() &&
+           std::ranges::any_of(map.groups(),
+                               [&](const pb::Group& group) { return is_holder(group, server); });
+  });
 }
 
 void ReplayLog::erase_checked_entries(const pb::ClusterMap& map) {

@@ -39,6 +39,10 @@ struct LoggedWrite {
   ReplayRecordTable::Slot slot;
 };
 
+/// Returns true if one process has been a complete member since it acknowledged `write`. Every
+/// other complete member has then been compared with a copy that had the write.
+bool has_continuous_copy(const pb::ClusterMap& map, const LoggedWrite& write);
+
 class ReplayLog {
  public:
   /// Takes over the writes that the previous process has left.
@@ -56,8 +60,8 @@ class ReplayLog {
   void add_write(LoggedWrite write);
   /// Finds the writes that need a replay. Precedes the first request under `map`.
   void handle_map(const pb::ClusterMap& map);
-  /// Removes and returns the writes of `disk` that the members in `map` may lack, because a server
-  /// that acknowledged them has restarted.
+  /// Removes and returns the writes of `disk` that need a replay, because a server has restarted or
+  /// left their group before its position was recorded.
   std::vector<LoggedWrite> take_suspect_writes(const pb::ClusterMap& map, DiskId disk);
   /// Takes back a write whose replay is unfinished.
   void return_suspect_write(LoggedWrite write);
@@ -72,14 +76,16 @@ class ReplayLog {
   /// Includes the writes that `take_suspect_writes` has returned, as does the next function.
   std::vector<ReplayRecord> list_records(absl::FunctionRef<bool(DiskId)> is_selected) const;
   /// Returns the writes that need a replay, or will if the servers that `has_failed` selects
-  /// restart. `map` may be null.
+  /// restart or leave. `map` may be null.
   std::vector<ReplayRecord> list_at_risk_records(const pb::ClusterMap* map,
                                                  absl::FunctionRef<bool(ServerId)> has_failed);
-  /// Drops the writes that etcd covers. Returns the server processes in `map` that have
-  /// acknowledged one of the others, ascending.
+  /// Drops the writes that etcd covers. Returns the server processes in `map` whose
+  /// position it still lacks for one of the others, ascending.
   std::vector<ServerId> list_unrecorded_servers(const pb::ClusterMap& map);
   /// Returns true if a rollback may have removed writes of `disk` that the log has dropped.
   bool may_lack_dropped_writes(const pb::ClusterMap& map, DiskId disk) const;
+  /// Returns true if such a rollback can still happen, to a down server on which a group depends.
+  bool has_dropped_writes_on_down_holder(const pb::ClusterMap& map, DiskId disk) const;
   /// See `ReplayRecordTable::restore_copies`.
   void restore_persistent_copies() { records_.restore_copies(); }
   /// Returns true while too few of the writes are confirmed, or this host's own, to be dropped.
@@ -102,6 +108,7 @@ class ReplayLog {
   };
 
   bool is_recorded(uint64_t server, uint64_t incarnation, uint64_t sequence) const;
+  std::vector<DroppedWrites> list_dropped_writes(DiskId disk) const;
   void erase_recorded_writes();
   /// Also enforces `max_write_count_`.
   void prune_writes();

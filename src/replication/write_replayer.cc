@@ -7,7 +7,7 @@
 #include <span>
 
 #include "base/safety_rule.h"
-#include "placement/merge.h"
+#include "placement/cluster_map.h"
 #include "placement/unchecked_store.h"
 #include "protocol/session_codec.h"
 #include "protocol/write_replay.h"
@@ -74,10 +74,10 @@ void WriteReplayer::handle_map() {
       });
       std::ranges::sort(replay.writes, {},
                         [](const LoggedWrite& write) { return write.record.get_version(); });
-      const std::vector<ServerId> sources = list_merged_servers(group);
+      replay.allows_reads = std::ranges::all_of(
+          replay.writes, std::bind_front(has_continuous_copy, std::cref(*pool_.map)));
       for (const pb::Member& member : group.members()) {
-        replay.attempts[member.server()].is_derived =
-            std::ranges::count(sources, member.server()) == 0;
+        replay.attempts.try_emplace(member.server());
       }
     }
     entry = replay.writes.empty() ? replays_.erase(entry) : std::next(entry);
@@ -96,28 +96,13 @@ bool WriteReplayer::is_awaited(GroupId group, ServerId server) const {
     return true;
   }
   const auto entry = replays_.find(group);
-  if (entry == replays_.end()) {
-    return false;
-  }
-  const Replay& replay = entry->second;
-  const Attempt& attempt = replay.attempts.at(server);
-  if (!attempt.is_derived || attempt.is_answered()) {
-    return !attempt.is_answered();
-  }
-  // It may have been promoted since the replay began.
-  return std::ranges::any_of(std::views::values(replay.attempts),
-                             std::bind_front(&Replay::needs_answer, &replay));
+  return entry != replays_.end() && !entry->second.allows_reads &&
+         !entry->second.attempts.at(server).is_answered();
 }
 
-// An answered replay may stay until the next group epoch, which a healthy pool does not have.
 bool WriteReplayer::is_replaying() const {
-  return may_lack_dropped_writes() ||
-         std::ranges::any_of(std::views::values(replays_), [](const Replay& replay) {
-           return std::ranges::any_of(std::views::values(replay.attempts),
-                                      [&](const Attempt& attempt) {
-                                        return replay.needs_answer(attempt) || attempt.is_fenced;
-                                      });
-         });
+  return !replays_.empty() || may_lack_dropped_writes() ||
+         pool_.replay_log.has_dropped_writes_on_down_holder(*pool_.map, disk_);
 }
 
 void WriteReplayer::cancel_attempts(Replay& replay) {
@@ -134,7 +119,7 @@ void WriteReplayer::send_attempts() {
   }
   for (auto& [group, replay] : replays_) {
     for (auto& [server, attempt] : replay.attempts) {
-      if (attempt.call == 0 && replay.needs_answer(attempt) &&
+      if (attempt.call == 0 && !attempt.is_answered() &&
           pool_.map->servers(static_cast<int>(server)).is_up()) {
         attempt.call = pool_.links[server]->send_open(
             create_request(group, replay, attempt.applied_count),
@@ -179,11 +164,10 @@ void WriteReplayer::handle_reply(GroupId group, ServerId server, const pb::OpenR
     }
     return retry_timer_.start_no_later_than(pool_.loop.now() + kRetryDelay);
   }
-  // Sends the next batch, and the first one to the derived members.
-  retry_timer_.start_soon();
-  replay.is_rolled_back |= reply.is_rolled_back();
   attempt.applied_count += kMaxReplayWriteCount;
-  if (attempt.applied_count >= replay.writes.size()) {
+  if (attempt.applied_count < replay.writes.size()) {
+    retry_timer_.start_soon();
+  } else {
     attempt.copy = pool_.replay_log.record_reply(
         *pool_.map, *find_member(pool_.map->groups(static_cast<int>(group)), server),
         {reply.durable_sequence(), reply.recorded_sequence()});
@@ -196,12 +180,10 @@ void WriteReplayer::finish_replay(GroupId group) {
   Replay& replay = replays_.at(group);
   decltype(LoggedWrite::copies) copies;
   for (const Attempt& attempt : std::views::values(replay.attempts)) {
-    if (replay.needs_answer(attempt) || attempt.is_fenced) {
+    if (!attempt.copy) {
       return;
     }
-    if (attempt.copy) {
-      copies.push_back(*attempt.copy);
-    }
+    copies.push_back(*attempt.copy);
   }
   ++replay_count_;
   // A merge may replace a single copy, so the next group epoch repeats the replay.

@@ -1,6 +1,7 @@
 // Sends a disk's suspect writes to the members of their groups again, without their data. A member
 // that lacks one marks its sectors as lost, and repairs them from any server that has the version.
-// No member gets a read of the group before it has answered.
+// Each write thus regains two copies whose positions etcd will record. No member gets a read of the
+// group before it has answered, unless one process has been a complete member throughout.
 #pragma once
 
 #include <map>
@@ -25,6 +26,8 @@ class WriteReplayer {
   void stop_replays() { is_stopped_ = true; }
   /// Returns true while `server` may lack an acknowledged write of `group` without knowing it.
   bool is_awaited(GroupId group, ServerId server) const;
+  /// Returns true while a rollback of a store other than the members' could remove a write of the
+  /// disk. No layer may be sealed then, because its readers have no replay log.
   bool is_replaying() const;
   /// Returns the number of replays that have got all their answers.
   uint64_t get_replay_count() const { return replay_count_; }
@@ -35,8 +38,6 @@ class WriteReplayer {
     ServerLink::CallId call = 0;
     /// The server has applied this many of `Replay::writes`.
     size_t applied_count = 0;
-    /// The member copies the group from the others, so it lacks a write only if one of them does.
-    bool is_derived = false;
     /// The server has fenced the session. It refuses a read as well, which ends the session.
     bool is_fenced = false;
     std::optional<LoggedWrite::Copy> copy;
@@ -48,12 +49,8 @@ class WriteReplayer {
     /// 0 until `writes` have been sent.
     Epoch group_epoch = 0;
     std::map<ServerId, Attempt> attempts;
-    /// A member has reported `pb::OpenReply::is_rolled_back`.
-    bool is_rolled_back = false;
-
-    bool needs_answer(const Attempt& attempt) const {
-      return !attempt.is_answered() && (!attempt.is_derived || is_rolled_back);
-    }
+    /// Each of `writes` has a continuous copy, so no member that serves reads lacks one.
+    bool allows_reads = false;
   };
 
   bool may_lack_dropped_writes() const;

@@ -17,15 +17,13 @@ class FaultExcusesTest : public testing::Test {
   Duration get_time() { return cluster.get_simulation().get_elapsed(); }
 
   /// Server 1 loses a write, and starts without its partner.
-  void read_after_rollback(bool reboots_host) {
+  void read_after_rollback(absl::FunctionRef<void()> on_crashed) {
     DeviceImage image = cluster.get_server(1).device.get_durable_image();
     image_time = get_time();
     ASSERT_TRUE(cluster.write_block());
     cluster.crash_all_servers();
     restore_time = get_time();
-    if (reboots_host) {
-      cluster.get_host(0).restart(CrashKind::kPowerLoss);
-    }
+    on_crashed();
     cluster.get_server(1).device.restore_image(std::move(image));
     for (const ServerId server : {1, 2, 3}) {
       cluster.get_server(server).start();
@@ -50,7 +48,7 @@ class FaultExcusesTest : public testing::Test {
 };
 
 TEST_F(FaultExcusesTest, ARollbackExcusesOnlyTheWritesSinceItsImage) {
-  read_after_rollback(/*reboots_host=*/true);
+  read_after_rollback([this] { cluster.get_host(0).restart(CrashKind::kPowerLoss); });
   EXPECT_THAT(list_violations_after(1, image_time), Not(IsEmpty()));
   EXPECT_THAT(list_violations_after(0, restore_time + 1ms), Not(IsEmpty()));
   EXPECT_THAT(list_violations_after(0, image_time), IsEmpty());
@@ -58,8 +56,32 @@ TEST_F(FaultExcusesTest, ARollbackExcusesOnlyTheWritesSinceItsImage) {
 
 TEST_F(FaultExcusesTest, ARollbackExcusesNoReadOfTheAgentThatGotTheAcknowledgement) {
   removed_safety_rules = uint64_t{1} << std::to_underlying(SafetyRule::kReplayWrites);
-  read_after_rollback(/*reboots_host=*/false);
+  read_after_rollback([] {});
   EXPECT_THAT(list_violations_after(0, image_time), Not(IsEmpty()));
+}
+
+TEST_F(FaultExcusesTest, ARollbackExcusesNoReadAfterALaterPowerLossOfTheHost) {
+  removed_safety_rules = uint64_t{1} << std::to_underlying(SafetyRule::kReplayWrites);
+  read_after_rollback([this] {
+    cluster.run_for(2s);
+    cluster.get_host(0).restart(CrashKind::kPowerLoss);
+  });
+  EXPECT_THAT(list_violations_after(0, image_time), Not(IsEmpty()));
+}
+
+TEST_F(FaultExcusesTest, ARollbackExcusesNoReadOfTheSuccessorOfAHostThatAnswers) {
+  removed_safety_rules = uint64_t{1} << std::to_underlying(SafetyRule::kReplayWrites);
+  cluster.get_network().heal_all();
+  cluster.run_for(3s);
+  read_after_rollback([this] { cluster.move_disk(); });
+  EXPECT_THAT(list_violations_after(0, image_time), Not(IsEmpty()));
+}
+
+TEST_F(FaultExcusesTest, ARollbackExcusesTheSuccessorOfASilentHost) {
+  excuses.start_silence("host-0");
+  read_after_rollback([this] { cluster.move_disk(); });
+  EXPECT_THAT(list_violations_after(1, image_time), Not(IsEmpty()));
+  EXPECT_THAT(list_violations_after(0, image_time), IsEmpty());
 }
 
 }  // namespace

@@ -398,6 +398,21 @@ void restart_with_recent_image_and_without_partner(SingleGroupCluster& cluster) 
   cluster.read_block();
 }
 
+void merge_recent_image_after_power_loss_of_host(SingleGroupCluster& cluster) {
+  const DeviceImage image = cluster.get_server(1).device.get_durable_image();
+  cluster.get_holder_monitor().excuse_group(0);
+  cluster.block_backfill(2);
+  cluster.write_block();
+  cluster.crash_and_evict(1);
+  cluster.run_for(3s);
+  cluster.get_host(0).restart(CrashKind::kPowerLoss);
+  cluster.run_for(3s);
+  cluster.crash_and_evict(0);
+  cluster.get_server(1).device.restore_image(image);
+  cluster.get_server(1).start();
+  cluster.read_block();
+}
+
 void acknowledge_old_write_without_member(SingleGroupCluster& cluster) {
   cluster.start_partial_write(0);
   cluster.run_for(5s);
@@ -484,6 +499,7 @@ constexpr Counterexample kCounterexamples[] = {
     {kCompareOwnDoubts, "CompareOwnDoubts", catch_up_before_write_in_doubt_is_replaced},
     {kAskAboutTornWrite, "AskAboutTornWrite", damage_last_commit_and_start_partner_late},
     {kReplayWrites, "ReplayWrites", restart_with_recent_image_and_without_partner},
+    {kReplayToSubstitutes, "ReplayToSubstitutes", merge_recent_image_after_power_loss_of_host},
 };
 
 class SafetyRules : public testing::TestWithParam<Counterexample> {

@@ -537,13 +537,16 @@ TEST_F(WriteReplay, DelaysNoReadAfterAPowerLossWithoutARollback) {
   expect_no_error();
 }
 
-TEST_F(WriteReplay, IsOmittedWhileThePartnerStaysComplete) {
+TEST_F(WriteReplay, DelaysNoReadWhileThePartnerStaysComplete) {
   ASSERT_TRUE(cluster.write_block());
-  record_replayed_writes();
+  for (ServerNode* node : cluster.get_servers()) {
+    SingleGroupCluster::delay_messages(
+        *node, [](const Message& message) { return message.client.open_request().has_replay(); });
+  }
   server.restart();
   cluster.run_for(10s);
   ASSERT_TRUE(server.is_serving());
-  EXPECT_EQ(replayed_sequences.size(), 0);
+  EXPECT_TRUE(cluster.disk.read_range(kBlock, 10ms));
 }
 
 TEST_F(WriteReplay, OmitsTheWritesThatRecordedPositionsCover) {
@@ -636,6 +639,35 @@ TEST_F(RawReplay, OfAnotherHostOrGroupEpochChangesNothing) {
   EXPECT_EQ(send_replay(), pb::OpenReply::RETRY_LATER);
   request.mutable_replay()->set_group(1);
   EXPECT_EQ(send_replay(), pb::OpenReply::RETRY_LATER);
+  expect_unchanged_store();
+}
+
+TEST_F(RawReplay, IntoASealedLayerChangesNothing) {
+  cluster.get_network().heal_all();
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}}).status, 201);
+  cluster.run_for(2s);
+  EXPECT_EQ(send_replay(), pb::OpenReply::OK);
+  expect_unchanged_store();
+}
+
+TEST_F(RawReplay, OfASnapshotsReaderIsRefused) {
+  cluster.get_network().heal_all();
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}}).status, 201);
+  SingleGroupCluster::delay_messages(server, [this](const Message& received) {
+    if (const pb::OpenRequest& open = received.client.open_request(); open.view().is_read_only()) {
+      request.set_disk(open.disk());
+      *request.mutable_session() = *write.mutable_session() = open.session();
+    }
+    return false;
+  });
+  ASSERT_EQ(cluster.call_api("POST", "/v1/snapshots/disk-0@a/attach", {{"host", "host-1"}}).status,
+            200);
+  cluster.run_for(2s);
+  server.frame_filter = nullptr;
+  ASSERT_NE(request.disk(), cluster.disk.get_id());
+  EXPECT_EQ(send_replay("host-1"), pb::OpenReply::FENCED);
   expect_unchanged_store();
 }
 

@@ -4,6 +4,7 @@
 #include <set>
 #include <tuple>
 
+#include "placement/merge.h"
 #include "placement/striping.h"
 #include "server/device/index_access.h"
 #include "server/requests/extent_merge.h"
@@ -40,6 +41,14 @@ std::vector<ServerId> list_sources(const MapReplica& maps, GroupId group) {
                       find_member(map.groups(group), server) == nullptr, server);
   });
   return sources;
+}
+
+/// Returns false if the group's reads use other servers. This one then has a replay's markers for
+/// the writes that it has yet to copy, which are no damage.
+bool is_read_source(const MapReplica& maps, GroupId group) {
+  return maps.find_own_member(group) != nullptr &&
+         std::ranges::count(list_merged_servers(maps.get_map().groups(static_cast<int>(group))),
+                            maps.get_own_id()) > 0;
 }
 
 std::vector<Extent> list_lost_extents(const BlockStore& store, const StoredRange& location) {
@@ -95,8 +104,7 @@ void RepairQueue::summarize_unrepaired_data() {
   const pb::ClusterMap& map = context_.maps.get_map();
   std::map<DiskId, Summary> summaries;
   for (const auto& [chunk, repair] : repairs_) {
-    if (repair.unrepaired_extents.empty() ||
-        context_.maps.find_own_member(chunk.group) == nullptr ||
+    if (repair.unrepaired_extents.empty() || !is_read_source(context_.maps, chunk.group) ||
         (summaries.size() == kMaxReportedDiskCount && !summaries.contains(chunk.disk))) {
       continue;
     }
@@ -219,7 +227,7 @@ void RepairQueue::continue_round(const StoredRange& chunk) {
 void RepairQueue::handle_copy(const StoredRange& chunk, const Extent& lost, CopyResult result) {
   Round& round = *repairs_.at(chunk).round;
   if (list_lost_extents(context_.store, {chunk.group, chunk.disk, lost.range}).empty()) {
-    ++repaired_count_;
+    repaired_count_ += is_read_source(context_.maps, chunk.group) ? 1 : 0;
   } else if (result == CopyResult::kFailed) {
     round.silent_servers.push_back(round.source);
     round.extents.clear();

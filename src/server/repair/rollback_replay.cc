@@ -33,19 +33,33 @@ Result<> validate_write(const Extent& write, Session session) {
   return {};
 }
 
+/// Authorizes a change in `layer` like the host's original request.
+IoStatus check_change(const ServerContext& context, const std::string& host_name,
+                      const pb::OpenRequest& request, LayerId layer) {
+  return context.rollbacks.check_request({.disk = request.disk(),
+                                          .group_epoch = request.replay().group_epoch(),
+                                          .offset = move_to_layer({}, layer).offset,
+                                          .session = decode_session(request.session()),
+                                          .group = request.replay().group(),
+                                          .operation = Operation::kZero},
+                                         host_name);
+}
+
+/// Checks the session in the disk's lowest layer that is not sealed.
 pb::OpenReply::Status check_replay(const ServerContext& context, const std::string& host_name,
                                    const pb::OpenRequest& request) {
-  const IoStatus status =
-      context.access.check_session(request.disk(), decode_session(request.session()), host_name);
-  if (status == IoStatus::kFenced) {
-    return pb::OpenReply::FENCED;
+  if (std::cmp_greater_equal(request.replay().group(), context.maps.get_map().groups_size())) {
+    return pb::OpenReply::RETRY_LATER;
   }
-  const pb::WriteReplay& replay = request.replay();
-  const bool is_current = status == IoStatus::kOk &&
-                          context.maps.find_own_member(replay.group()) != nullptr &&
-                          context.maps.get_map().groups(static_cast<int>(replay.group())).epoch() ==
-                              replay.group_epoch();
-  return is_current ? pb::OpenReply::OK : pb::OpenReply::RETRY_LATER;
+  const uint32_t layer = context.access.get_layers().get_table(request.disk()).sealed_layer();
+  switch (check_change(context, host_name, request, std::min<uint32_t>(layer, kMaxLayer))) {
+    case IoStatus::kOk:
+      return pb::OpenReply::OK;
+    case IoStatus::kFenced:
+      return pb::OpenReply::FENCED;
+    default:
+      return pb::OpenReply::RETRY_LATER;
+  }
 }
 
 void send_replay_reply(const ServerContext& context, RequestPermit permit,
@@ -61,7 +75,8 @@ void send_replay_reply(const ServerContext& context, RequestPermit permit,
   if (reply.status() != pb::OpenReply::OK) {
     return permit.get_connection().send(MessageType::kClient, message);
   }
-  // It outlasts the repair, because the host may have missed the reply to its first attempt.
+  // For a host of 0.3.0. It outlasts the repair, because that host may have missed an earlier
+  // reply.
   reply.set_is_rolled_back(context.rollbacks.detection_times.contains(request.disk()));
   context.store.wait_until_durable([&positions = context.positions, permit = std::move(permit),
                                     message = std::move(message)] mutable {
@@ -110,13 +125,20 @@ Result<> answer_replay(const ServerContext& context,
     FLOWDISK_RETURN_IF_ERROR(validate_write(write, decode_session(request.session())));
     ranges.push_back({request.replay().group(), write.disk, write.range});
   }
-  // A fence or a map may pass while the index is read.
+  if (check_replay(context, connection->host_name, request) != pb::OpenReply::OK) {
+    send_replay_reply(context, RequestPermit(connection, 0), request, /*is_applied=*/false);
+    return {};
+  }
+  // A fence, a seal or a map may pass while the index is read.
   auto apply_part = [context, request, host_name = connection->host_name](size_t index,
                                                                           ByteRange part) {
     Extent write = decode_write(request.disk(), request.replay().writes(static_cast<int>(index)));
     write.range = part;
-    return check_replay(context, host_name, request) == pb::OpenReply::OK &&
-           apply_replayed_write(context, request.replay().group(), write);
+    const IoStatus status = check_change(context, host_name, request, get_layer(part));
+    // Before a seal, etcd has recorded the positions that cover the layer's writes.
+    return status == IoStatus::kSealed ||
+           (status == IoStatus::kOk &&
+            apply_replayed_write(context, request.replay().group(), write));
   };
   check_pinned_parts(
       context, {.job_class = JobClass::kRebuild}, connection, std::move(ranges),

@@ -1,17 +1,21 @@
 #pragma once
 
 #include <map>
+#include <string>
 
 #include "base/types.h"
+#include "protocol/frame.h"
 #include "protocol/peer.pb.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
 
-/// What a `RollbackRepair` provides to the other services.
+/// What the services that restore writes after a rollback share with the others.
 struct RollbackState {
   /// See `RollbackRepair::handle_offer`.
   Callback<bool(ServerId sender, const pb::GroupEpoch&, const Extent& offered)> handle_offer;
+  /// `IoService::check_request`, which authorizes every access of a host to a group's extents.
+  Callback<IoStatus(const IoRequest&, const std::string& host_name)> check_request;
   /// When this server, as a complete member, last lacked an acknowledged write of each disk.
   std::map<DiskId, Time> detection_times;
 };

@@ -33,11 +33,19 @@ class AccessControl {
   /// Raises the disk's fence and authorizes the session on this process. Fails with
   /// `ErrorCode::kConflict` if another session owns the disk.
   Result<> open_session(const pb::OpenRequest& request, const std::string& host_name);
-  /// Returns the first, and so the lowest, session of `disk` that this process has authorized.
-  /// Requires a successful `open_session` of `disk` that is not read-only.
-  Session get_first_session(DiskId disk) const { return first_sessions_.at(disk); }
+  /// Returns true if `session` is the first, and so the lowest, writing session of `disk` that this
+  /// process has authorized.
+  bool is_first_session(DiskId disk, Session session) const {
+    const auto entry = first_sessions_.find(disk);
+    return entry != first_sessions_.end() && entry->second == session;
+  }
   /// Returns `kOk`, `kNotOpen` or `kFenced`.
   IoStatus check_session(DiskId disk, Session session, const std::string& host_name) const;
+  /// Returns true if `check_session` accepts the session, and its view is not read-only.
+  bool may_write(DiskId disk, Session session, const std::string& host_name) const {
+    return check_session(disk, session, host_name) == IoStatus::kOk &&
+           !get_view(disk).is_read_only();
+  }
   /// Also checks the request's layer, which may be `kSealed`, and the session's view.
   IoStatus check_request(const IoRequest& request, const std::string& host_name) const;
   /// Returns the view of the session that `check_session` accepts for `disk`. Valid until the next

@@ -442,7 +442,9 @@ IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const S
       monitor_(monitor),
       planner_(planner),
       repairs_(repairs),
-      recovered_versions_(collect_newest_doubts(context.store)) {}
+      recovered_versions_(collect_newest_doubts(context.store)) {
+  context.rollbacks.check_request = std::bind_front(&IoService::check_request, this);
+}
 
 IoService::~IoService() = default;
 

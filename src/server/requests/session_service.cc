@@ -114,7 +114,7 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
       reply.add_sole_answered_incarnations(incarnation);
     }
   }
-  if (previous_fence != Session{} && context.access.get_first_session(request.disk()) == session) {
+  if (previous_fence != Session{} && context.access.is_first_session(request.disk(), session)) {
     reply.set_first_open_incarnation(context.maps.get_incarnation());
   }
   auto finish = [context, permit = RequestPermit(connection, 0), request,
@@ -147,8 +147,7 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
   for (const pb::Watermark& watermark : ping.watermarks()) {
     const Session session = decode_session(watermark.session());
     if (watermark.sequence() <= kMaxSequence &&
-        context.access.check_session(watermark.disk(), session, connection.host_name) ==
-            IoStatus::kOk) {
+        context.access.may_write(watermark.disk(), session, connection.host_name)) {
       context.access.get_history().advance_watermark(watermark.disk(),
                                                      {session, watermark.sequence()});
       if (watermark.acknowledged_end() > 0 &&

@@ -91,7 +91,6 @@ TEST_F(ReplayLogTest, DropsAWriteOnceTheRestartedServerHasBeenComparedWithAConti
   add_write(1, 0);
   add_write(2, 1);
   restart_server(0);
-  EXPECT_THAT(log.take_suspect_writes(map, kDisk), IsEmpty());
   EXPECT_EQ(log.get_write_count(), 1);
 
   group.mutable_members(0)->set_state(pb::Member::COMPLETE);
@@ -100,12 +99,25 @@ TEST_F(ReplayLogTest, DropsAWriteOnceTheRestartedServerHasBeenComparedWithAConti
   EXPECT_EQ(log.get_write_count(), 0);
 }
 
+TEST_F(ReplayLogTest, ReplaysAWriteOfAFormerMemberBesideAContinuousCopy) {
+  add_write(1, 0);
+  add_write(2, 1);
+  group.mutable_members()->RemoveLast();
+  group.mutable_former_member()->set_server(1);
+  log.handle_map(map);
+  const std::vector<LoggedWrite> writes = log.take_suspect_writes(map, kDisk);
+  ASSERT_THAT(writes, SizeIs(1));
+  EXPECT_TRUE(has_continuous_copy(map, writes[0]));
+}
+
 TEST_F(ReplayLogTest, TrustsNoPartnerThatHasLeftTheGroupInBetween) {
   add_write(1, 0);
   group.mutable_members(1)->set_join_epoch(2);
   restart_server(0);
   EXPECT_THAT(log.take_suspect_writes(map, kDisk + 1), IsEmpty());
-  EXPECT_THAT(log.take_suspect_writes(map, kDisk), SizeIs(1));
+  const std::vector<LoggedWrite> writes = log.take_suspect_writes(map, kDisk);
+  ASSERT_THAT(writes, SizeIs(1));
+  EXPECT_FALSE(has_continuous_copy(map, writes[0]));
 }
 
 TEST_F(ReplayLogTest, DoesNotApplyThePositionOfALaterProcess) {
@@ -150,19 +162,19 @@ TEST_F(ReplayLogTest, ListsServersUntilEveryCopyIsRecorded) {
   add_write(1, 0);
   log.raise_recorded_position(map, 0, /*incarnation=*/1, 1);
   log.raise_recorded_position(map, 1, /*incarnation=*/2, 1);
-  EXPECT_THAT(log.list_unrecorded_servers(map), testing::ElementsAre(0, 1));
+  EXPECT_THAT(log.list_unrecorded_servers(map), testing::ElementsAre(1));
   log.raise_recorded_position(map, 1, /*incarnation=*/1, 1);
   EXPECT_THAT(log.list_unrecorded_servers(map), IsEmpty());
 }
 
-TEST_F(ReplayLogTest, AWriteIsAtRiskOnlyWithoutAReachableContinuousCopy) {
+TEST_F(ReplayLogTest, AWriteIsAtRiskOnceOneUnrecordedServerFails) {
   add_write(1, 0);
   add_write(2, 1);
   for (pb::ServerEntry& server : *map.mutable_servers()) {
     server.set_is_up(true);
   }
   EXPECT_THAT(log.list_at_risk_records(&map, [](ServerId) { return false; }), IsEmpty());
-  EXPECT_THAT(log.list_at_risk_records(&map, [](ServerId id) { return id == 0; }), IsEmpty());
+  EXPECT_THAT(log.list_at_risk_records(&map, [](ServerId id) { return id == 0; }), SizeIs(1));
   EXPECT_THAT(log.list_at_risk_records(&map, [](ServerId) { return true; }), SizeIs(1));
   restart_server(0);
   restart_server(1);

@@ -181,9 +181,11 @@ bool FaultInjector::roll_back_without_partner(absl::FunctionRef<void()> run_oper
   // A late host replays its writes after the image has been promoted and copied.
   HostNode& late_host = random_.choose_element(guests_).get_host();
   late_host.set_paused(random_.generate_bool(0.4));
+  Task end_silence = late_host.is_paused() ? excuses_.start_silence(late_host.get_name()) : nullptr;
   cluster_.run_for(8s);
   if (late_host.is_paused()) {
     cluster_.run_for(choose_duration(1ms, 4s));
+    end_silence();
     late_host.set_paused(false);
   }
   for (const Guest& guest : guests_) {
@@ -204,6 +206,63 @@ bool FaultInjector::roll_back_without_partner(absl::FunctionRef<void()> run_oper
     }
   }
   return true;
+}
+
+bool FaultInjector::roll_back_former_member(absl::FunctionRef<void()> run_operations) {
+  if (corrupted_server_ != nullptr || !cluster_.wait_until([this] { return is_pool_balanced(); })) {
+    return false;
+  }
+  // No excuse applies: each host runs for seconds after the first crash.
+  is_verifying_image_ = false;
+  std::ranges::for_each(guests_, &Guest::start_workload);
+  cluster_.run_for(2s);
+  const pb::Group group = random_.choose_element(cluster_.get_map().groups());
+  const int member_index = random_.generate_bool(0.5) ? 0 : 1;
+  ServerNode& server = cluster_.get_server(group.members(member_index).server());
+  ServerNode& partner = cluster_.get_server(group.members(1 - member_index).server());
+
+  const DeviceImage image = server.device.get_durable_image();
+  std::ranges::for_each(guests_, &Guest::submit_burst);
+  cluster_.run_for(choose_duration(5ms, 200ms));
+  std::ranges::for_each(guests_, &Guest::stop_workloads);
+  set_scans_dropped(true);
+  spdlog::info("{} has no power, and gets an old device image", server.get_name());
+  server.crash(CrashKind::kPowerLoss);
+  server.device.restore_image(image);
+  cluster_.run_for(4s);
+  run_operations();
+  for (HostNode* host : cluster_.get_hosts()) {
+    crash_host(*host);
+  }
+  undo_faults();
+  cluster_.run_for(choose_duration(1ms, 4s));
+
+  spdlog::info("{} has no power, and {} starts", partner.get_name(), server.get_name());
+  partner.crash(CrashKind::kPowerLoss);
+  set_scans_dropped(false);
+  server.start();
+  cluster_.run_for(8s);
+  for (const Guest& guest : guests_) {
+    guest.get_disk().read_range({0, guest.get_disk().get_size()}, 1s);
+  }
+  run_operations();
+  partner.start();
+  return true;
+}
+
+void FaultInjector::set_scans_dropped(bool is_dropped) {
+  for (ServerNode* server : cluster_.get_servers()) {
+    server->frame_filter = nullptr;
+    if (is_dropped) {
+      server->frame_filter = [](const Identity&, const Frame& frame) {
+        return is_synchronization_scan(frame) ? kDropFrame : kDeliverFrame;
+      };
+    }
+  }
+  if (!is_dropped) {
+    // Ends the waits for the dropped scans.
+    cluster_.get_network().reset_connections({});
+  }
 }
 
 void FaultInjector::detect_unverified_image(const pb::ClusterMap& previous) {

@@ -10,6 +10,11 @@ namespace {
 using check::Outcome;
 using check::Request;
 
+/// After the failure of their servers, a running agent has saved its writes within this time.
+constexpr Duration kSaveTimeout = 1s;
+/// From a forced attachment to its client's first request: the wait for the release, and a margin.
+constexpr Duration kMaxAttachmentDuration = 4s;
+
 bool has_sector(const Request& request, uint64_t offset) {
   return request.type != check::RequestType::kFlush && request.issued != check::kNever &&
          ByteRange{request.offset, request.length}.overlaps({offset, kSectorBytes});
@@ -39,22 +44,49 @@ void FaultExcuses::end_rollback(const SimDisk& disk, Duration restore_time) {
   }
 }
 
-bool FaultExcuses::is_replay_log_lost(SimDisk& disk, const Request& write,
-                                      const Request& read) const {
-  const auto is_other_owner = [&](const Request& request) {
-    return request.owner != write.owner && request.issued >= write.issued &&
-           request.issued <= read.completed;
+Task FaultExcuses::start_silence(const std::string& machine) {
+  silences_.push_back({machine, cluster_.get_simulation().get_elapsed()});
+  return [this, index = silences_.size() - 1] {
+    silences_[index].end_time = cluster_.get_simulation().get_elapsed();
   };
-  const auto is_in_period = [&](Duration time) {
-    return time >= write.issued && time <= read.completed;
+}
+
+const HostNode& FaultExcuses::find_host(SimDisk& disk, const Request& request) const {
+  const std::string& socket_path = disk.get_client(request.owner).get_socket_path();
+  const auto host = std::ranges::find_if(cluster_.get_hosts(), [&](const HostNode* candidate) {
+    return socket_path.starts_with(candidate->config.socket_directory + "/");
+  });
+  FLOWDISK_CHECK(host != cluster_.get_hosts().end());
+  return **host;
+}
+
+bool FaultExcuses::was_silent(const HostNode& host, Duration start_time, Duration end_time) const {
+  return std::ranges::any_of(silences_, [&](const Silence& silence) {
+    return silence.machine == host.get_name() && silence.start_time <= end_time &&
+           silence.end_time > start_time;
+  });
+}
+
+bool FaultExcuses::is_replay_log_lost(SimDisk& disk, const Request& write, const Request& read,
+                                      Duration crash_time) const {
+  const HostNode& host = find_host(disk, write);
+  const auto precedes_save = [&](Duration time) {
+    // A paused or crashed agent saves nothing, and the simulator has no socket holder that would.
+    return time >= write.issued && time <= read.completed &&
+           (time <= crash_time + kSaveTimeout ||
+            was_silent(host, crash_time + kSaveTimeout, crash_time + kSaveTimeout));
   };
-  const std::string& socket_path = disk.get_client(write.owner).get_socket_path();
-  const auto has_lost_power = [&](const HostNode* host) {
-    return socket_path.starts_with(host->config.socket_directory + "/") &&
-           std::ranges::any_of(host->get_power_loss_times(), is_in_period);
-  };
-  return read.owner != write.owner || std::ranges::any_of(cluster_.get_hosts(), has_lost_power) ||
-         std::ranges::any_of(disk.get_record().requests, is_other_owner);
+  if (std::ranges::any_of(host.get_power_loss_times(), precedes_save)) {
+    return true;
+  }
+  const auto& requests = disk.get_record().requests;
+  const auto takeover = std::ranges::find_if(requests, [&](const Request& request) {
+    return request.issued >= write.issued && request.issued <= read.completed &&
+           request.owner != write.owner && &find_host(disk, request) != &host;
+  });
+  return takeover != requests.end() &&
+         was_silent(host, std::max(write.issued, takeover->issued - kMaxAttachmentDuration),
+                    takeover->issued);
 }
 
 bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t offset) const {
@@ -69,7 +101,7 @@ bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t o
       return request.is_mutation() && has_sector(request, offset) &&
              request.issued <= rollback.restore_time &&
              (request.completed >= rollback.start_time || request.outcome != Outcome::kSuccess) &&
-             is_replay_log_lost(disk, request, read);
+             is_replay_log_lost(disk, request, read, rollback.restore_time);
     };
     const auto end = rollback.end_times.find(disk.get_id());
     return rollback.group == group && read.completed >= rollback.restore_time &&
@@ -80,11 +112,7 @@ bool FaultExcuses::is_rolled_back(SimDisk& disk, const Request& read, uint64_t o
 }
 
 bool FaultExcuses::is_snapshot_rolled_back(const SimSnapshot& snapshot, uint64_t offset) const {
-  Request read{.issued = snapshot.issue_time, .completed = snapshot.completion_time};
-  for (const Request& request : snapshot.disk->get_record().requests) {
-    read.owner =
-        request.issued <= read.completed ? std::max(read.owner, request.owner) : read.owner;
-  }
+  const Request read{.issued = snapshot.issue_time, .completed = snapshot.completion_time};
   return is_rolled_back(*snapshot.disk, read, offset);
 }
 

@@ -20,6 +20,8 @@ class FaultExcuses {
   /// The partners of the latest rollback are back. Only a new session of `disk` could have kept
   /// them from restoring its writes, and it had none.
   void end_rollback(const SimDisk& disk, Duration restore_time);
+  /// Records that `machine` is down, paused or cut off. Returns a task that ends that period.
+  Task start_silence(const std::string& machine);
   bool has_rollback() const { return !rollbacks_.empty(); }
   /// Removes from the history the sectors that reads returned while a rollback left them stale,
   /// and no host could replay their writes.
@@ -41,6 +43,11 @@ class FaultExcuses {
     /// By disk.
     std::map<DiskId, Duration> end_times;
   };
+  struct Silence {
+    std::string machine;
+    Duration start_time;
+    Duration end_time = Duration::max();
+  };
   struct ExitAllowance {
     const Node* node;
     std::vector<std::string> texts;
@@ -50,14 +57,17 @@ class FaultExcuses {
     size_t end_index = SIZE_MAX;
   };
 
-  /// Returns true if the host that served `write` has lost its power, or another one has served the
-  /// disk, before `read` completed.
-  bool is_replay_log_lost(SimDisk& disk, const check::Request& write,
-                          const check::Request& read) const;
+  const HostNode& find_host(SimDisk& disk, const check::Request& request) const;
+  bool was_silent(const HostNode& host, Duration start_time, Duration end_time) const;
+  /// Returns true if, before `read` completed, the host that served `write` has lost its power
+  /// without having run for a second after `crash_time`, or was silent when it lost the disk.
+  bool is_replay_log_lost(SimDisk& disk, const check::Request& write, const check::Request& read,
+                          Duration crash_time) const;
   bool is_rolled_back(SimDisk& disk, const check::Request& read, uint64_t offset) const;
 
   SimCluster& cluster_;
   std::vector<Rollback> rollbacks_;
+  std::vector<Silence> silences_;
   std::vector<ExitAllowance> exit_allowances_;
 };
 

@@ -175,7 +175,10 @@ bool FaultInjector::crash_node(Node& node) {
   node.crash(kind);
   return schedule_undo(
       node.get_name() + (kind == CrashKind::kPowerLoss ? " has no power" : " is killed"),
-      [&node] { node.start(); });
+      [&node, end_silence = excuses_.start_silence(node.get_name())] mutable {
+        end_silence();
+        node.start();
+      });
 }
 
 bool FaultInjector::pause_node(Node& node) {
@@ -183,7 +186,11 @@ bool FaultInjector::pause_node(Node& node) {
     return false;
   }
   node.set_paused(true);
-  return schedule_undo(node.get_name() + " is paused", [&node] { node.set_paused(false); });
+  return schedule_undo(node.get_name() + " is paused",
+                       [&node, end_silence = excuses_.start_silence(node.get_name())] mutable {
+                         end_silence();
+                         node.set_paused(false);
+                       });
 }
 
 bool FaultInjector::cut_pool_power() {

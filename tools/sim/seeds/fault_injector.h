@@ -35,6 +35,10 @@ class FaultInjector {
   /// `run_operations` runs before the image is taken, before the power loss, and while the partner
   /// is down.
   bool roll_back_without_partner(absl::FunctionRef<void()> run_operations);
+  /// Follows `heal_faults`. A server crashes, then the hosts, and then its partner before the
+  /// rebuild has ended. The first server starts from a recent image. `run_operations` runs after
+  /// each server's crash. Returns false if the pool cannot bear that.
+  bool roll_back_former_member(absl::FunctionRef<void()> run_operations);
   /// Follows `heal_faults`. One member of a group leaves, and returns after the others have failed
   /// for good. They are abandoned, unless the manager refuses. `run_operations` runs before and
   /// during its absence. Returns false if the pool cannot bear that.
@@ -125,6 +129,7 @@ class FaultInjector {
   void run_bursts();
 
   bool stall_synchronizations();
+  void set_scans_dropped(bool is_dropped);
   /// Returns a server that a group with fewer than two complete members needs, or null.
   ServerNode* choose_needed_server();
   bool crash_needed_server();

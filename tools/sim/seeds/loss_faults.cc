@@ -14,11 +14,7 @@ bool FaultInjector::accept_loss(absl::FunctionRef<void()> run_operations) {
   ServerNode& survivor =
       cluster_.get_server(cluster_.get_map().groups(group).members(member_index).server());
   std::ranges::for_each(guests_, &Guest::start_workload);
-  for (ServerNode* server : cluster_.get_servers()) {
-    server->frame_filter = [](const Identity&, const Frame& frame) {
-      return is_synchronization_scan(frame) ? kDropFrame : kDeliverFrame;
-    };
-  }
+  set_scans_dropped(true);
   run_operations();
   spdlog::info("{} leaves before a loss", survivor.get_name());
   survivor.crash(choose_crash_kind());
@@ -33,10 +29,7 @@ bool FaultInjector::accept_loss(absl::FunctionRef<void()> run_operations) {
       server.crash(CrashKind::kPowerLoss);
     }
   }
-  for (ServerNode* server : cluster_.get_servers()) {
-    server->frame_filter = nullptr;
-  }
-  cluster_.get_network().reset_connections({});
+  set_scans_dropped(false);
   survivor.start();
   cluster_.run_for(5s);
   for (ServerNode* server : lost_servers) {

@@ -13,7 +13,12 @@ bool FaultInjector::block_links(const std::string& description,
   const bool is_one_way = random_.generate_bool(0.3);
   const bool is_reversed = random_.generate_bool(0.5);
   std::vector<SimNetwork::PartitionId> ids;
+  std::vector<Task> end_silences;
   for (LinkFilter link : links) {
+    if (link.source.starts_with("manager") || link.destination.starts_with("manager")) {
+      end_silences.push_back(excuses_.start_silence(link.source));
+      end_silences.push_back(excuses_.start_silence(link.destination));
+    }
     if (is_reversed) {
       std::swap(link.source, link.destination);
     }
@@ -22,9 +27,12 @@ bool FaultInjector::block_links(const std::string& description,
   const char* direction = !is_one_way ? "" : is_reversed ? ", inbound only" : ", outbound only";
   return schedule_undo(
       description + direction,
-      [&network, ids] {
+      [&network, ids, end_silences = std::move(end_silences)] mutable {
         for (const SimNetwork::PartitionId id : ids) {
           network.heal(id);
+        }
+        for (Task& end_silence : end_silences) {
+          end_silence();
         }
       },
       min_duration);

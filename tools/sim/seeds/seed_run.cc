@@ -157,17 +157,22 @@ class SeedRun {
       check_final_contents();
     }
     check_safety();
-    if (filler_ == nullptr && result_.violations.empty() && random_.generate_bool(0.2) &&
-        injector_->roll_back_without_partner([this] {
-          if (snapshots_ && random_.generate_bool(0.6)) {
-            run_snapshot_operations();
-          }
-        })) {
-      ++result_.counters[Counter::kRollbackRuns];
-      if (check_progress()) {
-        check_final_contents();
+    const auto run_operations = [this] {
+      if (snapshots_ && random_.generate_bool(0.6)) {
+        run_snapshot_operations();
       }
-      check_safety();
+    };
+    for (const auto& [counter, roll_back] :
+         {std::pair(Counter::kRollbackRuns, &FaultInjector::roll_back_without_partner),
+          std::pair(Counter::kFormerMemberRollbackRuns, &FaultInjector::roll_back_former_member)}) {
+      if (filler_ == nullptr && result_.violations.empty() && random_.generate_bool(0.2) &&
+          (*injector_.*roll_back)(run_operations)) {
+        ++result_.counters[counter];
+        if (check_progress()) {
+          check_final_contents();
+        }
+        check_safety();
+      }
     }
     for (const auto& [counter, inject] :
          {std::pair(Counter::kLeaveRollbackRuns, &FaultInjector::roll_back_during_leave),

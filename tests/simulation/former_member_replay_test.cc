@@ -67,6 +67,20 @@ TEST_F(FormerMemberRollback, SurvivesTheLossOfTheFormerOwnerAndOfTheLeader) {
   merge_image_and_read();
 }
 
+TEST_F(FormerMemberRollback, DelaysNoMergedReadWithoutARollback) {
+  SingleGroupCluster::drop_fetch_replies(cluster.get_server(2));
+  ASSERT_TRUE(cluster.write_block());
+  cluster.crash_and_evict(1);
+  cluster.crash_and_evict(0);
+  server.start();
+  cluster.get_server(2).frame_filter = nullptr;
+  cluster.get_network().reset_connections({});
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 20s));
+  EXPECT_TRUE(cluster.disk.read_range(kBlock, 10ms));
+  EXPECT_TRUE(cluster.wait_until_replicated());
+  expect_no_error();
+}
+
 TEST_F(FormerMemberRollback, LeavesNoTraceInStatusWithoutARollback) {
   ASSERT_NO_FATAL_FAILURE(write_and_evict_server());
   cluster.run_for(5s);

@@ -300,10 +300,16 @@ TEST_F(LayerRepair, TrimOfASectorThatIsDeferredInALowerLayerDemandsATombstone) {
 }
 
 TEST_F(LayerRepair, CollectedExtentIsNoRollbackToAReplay) {
-  // No record of server 1 covers this write, so the host keeps it in its log.
-  cluster.block_backfill(2);
+  // No record of server 1 covers this write, so the state file has it until its replay.
+  SingleGroupCluster::delay_messages(cluster.get_server(2), [](const Message& message) {
+    return message.client.open_request().has_replay() || message.peer.sync_reply().has_end();
+  });
   ASSERT_TRUE(disk->write_range(get_block(1)));
   cluster.crash_and_evict(1);
+  cluster.run_for(1s);
+  const std::string state_with_write = cluster.get_host(0).state_file.contents;
+  cluster.block_backfill(2);
+  cluster.get_network().reset_connections({"host-0", "server-2"});
   const SimSnapshot& snapshot = take_snapshot();
   ASSERT_TRUE(disk->write_range(get_block(1)));
   delete_snapshot(snapshot);
@@ -313,7 +319,9 @@ TEST_F(LayerRepair, CollectedExtentIsNoRollbackToAReplay) {
                                        get_block(1).offset, &pb::WriteReplay::Write::offset);
     return false;
   });
-  cluster.get_host(0).restart();
+  cluster.get_host(0).crash();
+  cluster.get_host(0).state_file.contents = state_with_write;
+  cluster.get_host(0).start();
   cluster.run_for(5s);
   cluster.get_server(2).frame_filter = nullptr;
   return_home_server(1);

@@ -483,7 +483,10 @@ TEST_F(WriteReplay, RestoresAWriteThatThePartnerHasKeptInDoubt) {
 }
 
 TEST_F(WriteReplay, ReachesAMergeWhoseBaseWasRolledBack) {
-  cluster.block_backfill(2);
+  // The substitute copies nothing, not even the replayed write.
+  SingleGroupCluster::delay_messages(cluster.get_server(2), [](const Message& message) {
+    return message.peer.sync_reply().has_end() || !message.peer.sync_reply().extents().empty();
+  });
   ASSERT_TRUE(cluster.write_block());
   cluster.crash_and_evict(1);
   ASSERT_TRUE(cluster.disk.write_range(kHole));

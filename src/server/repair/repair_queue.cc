@@ -43,12 +43,12 @@ std::vector<ServerId> list_sources(const MapReplica& maps, GroupId group) {
   return sources;
 }
 
-/// Returns false if the group's reads use other servers. This one then has a replay's markers for
-/// the writes that it has yet to copy, which are no damage.
-bool is_read_source(const MapReplica& maps, GroupId group) {
+/// Returns true while this server has yet to copy `group` from the servers that serve its reads. A
+/// replay's markers are then no damage, and the synchronization replaces them.
+bool is_awaiting_backfill(const MapReplica& maps, GroupId group) {
   return maps.find_own_member(group) != nullptr &&
          std::ranges::count(list_merged_servers(maps.get_map().groups(static_cast<int>(group))),
-                            maps.get_own_id()) > 0;
+                            maps.get_own_id()) == 0;
 }
 
 std::vector<Extent> list_lost_extents(const BlockStore& store, const StoredRange& location) {
@@ -89,8 +89,25 @@ void RepairQueue::collect_lost_ranges() {
     if (!lost) {
       break;
     }
-    add_range(lost->group, lost->disk, lost->range);
+    // The substitute of a server on leave copies no older data.
+    if (is_awaiting_backfill(context_.maps, lost->group) &&
+        context_.maps.get_map().groups(static_cast<int>(lost->group)).has_absent_server()) {
+      deferred_ranges_[lost->group].push_back(*lost);
+    } else {
+      add_range(lost->group, lost->disk, lost->range);
+    }
   }
+  std::erase_if(deferred_ranges_, [this](const auto& entry) {
+    if (!context_.maps.is_up() || is_awaiting_backfill(context_.maps, entry.first)) {
+      return false;
+    }
+    if (context_.maps.find_own_member(entry.first) != nullptr) {
+      for (const auto& [group, disk, range] : entry.second) {
+        add_range(group, disk, range);
+      }
+    }
+    return true;
+  });
   summarize_unrepaired_data();
   collect_timer_.start_after(kCollectInterval);
 }
@@ -104,7 +121,9 @@ void RepairQueue::summarize_unrepaired_data() {
   const pb::ClusterMap& map = context_.maps.get_map();
   std::map<DiskId, Summary> summaries;
   for (const auto& [chunk, repair] : repairs_) {
-    if (repair.unrepaired_extents.empty() || !is_read_source(context_.maps, chunk.group) ||
+    if (repair.unrepaired_extents.empty() ||
+        context_.maps.find_own_member(chunk.group) == nullptr ||
+        is_awaiting_backfill(context_.maps, chunk.group) ||
         (summaries.size() == kMaxReportedDiskCount && !summaries.contains(chunk.disk))) {
       continue;
     }
@@ -227,7 +246,7 @@ void RepairQueue::continue_round(const StoredRange& chunk) {
 void RepairQueue::handle_copy(const StoredRange& chunk, const Extent& lost, CopyResult result) {
   Round& round = *repairs_.at(chunk).round;
   if (list_lost_extents(context_.store, {chunk.group, chunk.disk, lost.range}).empty()) {
-    repaired_count_ += is_read_source(context_.maps, chunk.group) ? 1 : 0;
+    repaired_count_ += is_awaiting_backfill(context_.maps, chunk.group) ? 0 : 1;
   } else if (result == CopyResult::kFailed) {
     round.silent_servers.push_back(round.source);
     round.extents.clear();

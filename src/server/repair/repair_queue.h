@@ -70,6 +70,8 @@ class RepairQueue {
   std::map<StoredRange, Repair> repairs_;
   std::array<absl::btree_set<std::pair<Time, StoredRange>>, kPriorityCount> queues_;
   std::array<int, kPriorityCount> running_counts_{};
+  /// The lost markers that this server has stored as the substitute of a server on leave.
+  std::map<GroupId, std::vector<StoredRange>> deferred_ranges_;
   uint64_t repaired_count_ = 0;
   UnrepairedList unrepaired_data_;
   Timer start_timer_{context_.loop, [this] { start_rounds(); }};

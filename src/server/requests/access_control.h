@@ -30,6 +30,8 @@ class AccessControl {
   void handle_joined();
   /// Returns true once the secret and all revocations have been read. `open_session` requires that.
   bool is_loaded() const { return is_loaded_; }
+  /// Empty until it has been read.
+  const std::string& get_secret() const { return secret_; }
   /// Raises the disk's fence and authorizes the session on this process. Fails with
   /// `ErrorCode::kConflict` if another session owns the disk.
   Result<> open_session(const pb::OpenRequest& request, const std::string& host_name);

@@ -4,32 +4,31 @@
 #include <cstring>
 
 namespace flowdisk::frontend {
-namespace {
 
-/// Returns for each request whether it is a small write that may have started.
 std::vector<bool> find_started_writes(std::span<const Access> accesses) {
   std::vector<bool> may_have_started(accesses.size());
   for (size_t index = 0; index < accesses.size(); ++index) {
-    bool is_free = accesses[index].can_join_run();
+    const Access& access = accesses[index];
+    bool is_free = changes_data(access.operation);
     for (size_t earlier = 0; earlier < index && is_free; ++earlier) {
-      is_free = may_have_started[earlier] || !accesses[earlier].conflicts_with(accesses[index]);
+      is_free = !accesses[earlier].conflicts_with(access) ||
+                (may_have_started[earlier] && accesses[earlier].is_same_run(access));
     }
     may_have_started[index] = is_free;
   }
   return may_have_started;
 }
 
-}  // namespace
-
 std::vector<std::vector<LaterWrite>> find_later_writes(std::span<const Access> accesses) {
   const std::vector<bool> may_have_started = find_started_writes(accesses);
   std::vector<std::vector<LaterWrite>> later_writes(accesses.size());
   for (size_t index = 0; index < accesses.size(); ++index) {
     const ByteRange range = accesses[index].range;
-    SectorMask remaining =
-        may_have_started[index] ? compute_overlap_mask(range, range) : SectorMask();
+    SectorMask remaining = may_have_started[index] && accesses[index].can_join_run()
+                               ? compute_overlap_mask(range, range)
+                               : SectorMask();
     for (size_t later = accesses.size() - 1; later > index && remaining.any(); --later) {
-      if (may_have_started[later]) {
+      if (may_have_started[later] && accesses[later].can_join_run()) {
         const SectorMask sectors = compute_overlap_mask(range, accesses[later].range) & remaining;
         visit_masked_ranges(range, sectors,
                             [&](ByteRange part) { later_writes[index].push_back({later, part}); });

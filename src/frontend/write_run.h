@@ -39,6 +39,10 @@ struct Access {
   }
 };
 
+/// `accesses` are requests to repeat, in their order. Returns for each whether it is a write, a
+/// discard or a write-zeroes that this order allows to have started.
+std::vector<bool> find_started_writes(std::span<const Access> accesses);
+
 /// A later write that may have taken effect on `range` of a repeated request.
 struct LaterWrite {
   size_t index = 0;

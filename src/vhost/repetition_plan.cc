@@ -1,6 +1,7 @@
 #include "vhost/repetition_plan.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "frontend/request.h"
@@ -8,18 +9,69 @@
 namespace flowdisk::vhost {
 namespace {
 
-/// Returns an empty range for a request that needs no backend.
-frontend::Access read_access(RepetitionPlan::Position position, DescriptorChain& chain,
-                             uint64_t disk_bytes) {
+/// Returns an empty range for a request that needs no backend, and nothing for a malformed one.
+std::optional<frontend::Access> parse_access(RepetitionPlan::Position position,
+                                             DescriptorChain& chain, uint64_t disk_bytes) {
   if (!position.queue->is_started() || !position.queue->read_chain(position.head, chain)) {
-    return {};
+    return std::nullopt;
   }
   const Result<BlockRequest> request = parse_block_request(chain, disk_bytes);
-  return request && request->operation ? frontend::Access{*request->operation, request->range}
-                                       : frontend::Access{};
+  if (!request) {
+    return std::nullopt;
+  }
+  return request->operation ? frontend::Access{*request->operation, request->range}
+                            : frontend::Access{};
+}
+
+frontend::Access read_access(RepetitionPlan::Position position, DescriptorChain& chain,
+                             uint64_t disk_bytes) {
+  return parse_access(position, chain, disk_bytes).value_or(frontend::Access{});
 }
 
 }  // namespace
+
+std::vector<RepetitionPlan::Position> infer_started_writes(
+    std::span<const RepetitionPlan::Position> requests, uint64_t disk_bytes) {
+  std::vector<frontend::Access> accesses;
+  // No agent has started more.
+  for (const auto& position : requests | std::views::take(frontend::kMaxConnectionRequestCount)) {
+    DescriptorChain chain;
+    const std::optional<frontend::Access> access = parse_access(position, chain, disk_bytes);
+    if (!access) {
+      break;
+    }
+    accesses.push_back(*access);
+  }
+  std::vector<RepetitionPlan::Position> writes;
+  const std::vector<bool> may_have_started = frontend::find_started_writes(accesses);
+  for (size_t index = 0; index < accesses.size(); ++index) {
+    if (may_have_started[index]) {
+      writes.push_back(requests[index]);
+    }
+  }
+  return writes;
+}
+
+void restore_start_marks(Virtqueue& queue, bool infers_marks, uint64_t disk_bytes) {
+  std::vector<uint16_t> heads;
+  if (queue.are_marks_complete()) {
+    std::ranges::copy_if(queue.get_marked_heads(), std::back_inserter(heads), [&](uint16_t head) {
+      DescriptorChain chain;
+      return changes_data(read_access({&queue, head}, chain, disk_bytes).operation);
+    });
+  } else if (infers_marks) {
+    std::vector<RepetitionPlan::Position> positions;
+    for (const uint16_t head : queue.list_available_heads()) {
+      positions.push_back({&queue, head});
+    }
+    std::ranges::transform(infer_started_writes(positions, disk_bytes), std::back_inserter(heads),
+                           &RepetitionPlan::Position::head);
+  } else {
+    return;
+  }
+  queue.replace_start_marks(heads);
+  queue.declare_marks_complete();
+}
 
 void RepetitionPlan::add_requests(std::span<const Position> requests, uint64_t disk_bytes) {
   std::vector<frontend::Access> accesses;

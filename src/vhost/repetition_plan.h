@@ -1,5 +1,5 @@
-// Which writes in the rings take data from later ones, because they may be repetitions of a run
-// (frontend/write_run.h).
+// Which writes in the rings may have taken effect, and which of those take data from later ones of
+// their run (frontend/write_run.h).
 #pragma once
 
 #include <map>
@@ -19,7 +19,7 @@ class RepetitionPlan {
     auto operator<=>(const Position&) const = default;
   };
 
-  /// `requests` are in the order of their execution, and in started queues.
+  /// `requests` are the writes with a start mark, in the order of their execution.
   void add_requests(std::span<const Position> requests, uint64_t disk_bytes);
   /// `data` has the bytes of the write of `range` at `position`. Makes it the data to write.
   void replace_data(Position position, ByteRange range, std::span<std::byte> data,
@@ -37,5 +37,14 @@ class RepetitionPlan {
   /// By write. Where several sources overlap, the last one counts.
   std::map<Position, std::vector<Source>> sources_;
 };
+
+/// Returns those of `requests` that their order allows to be started writes. The requests are in
+/// started queues. The first malformed one ends them, because no agent has taken it.
+std::vector<RepetitionPlan::Position> infer_started_writes(
+    std::span<const RepetitionPlan::Position> requests, uint64_t disk_bytes);
+
+/// Makes the start marks of `queue`, which has just started, name only writes. With `infers_marks`,
+/// incomplete marks are replaced with those that the order of the available requests allows.
+void restore_start_marks(Virtqueue& queue, bool infers_marks, uint64_t disk_bytes);
 
 }  // namespace flowdisk::vhost

@@ -14,6 +14,26 @@ constexpr uint32_t kSavedSlotLength = 0xfd51'07ed;
 /// In the used ring's flags, above `VRING_USED_F_NO_NOTIFY`.
 constexpr uint16_t kCompletionFlag = 2;
 constexpr int kCompletionHeadShift = 2;
+/// In the used ring's flags without `kCompletionFlag`. They count only if the low bits of the used
+/// index follow, because an agent of release 0.3.0 advances that index without clearing them.
+constexpr uint16_t kCompleteMarksFlag = 4;
+constexpr int kStateIndexShift = 5;
+/// A start mark is this value plus the head.
+constexpr uint16_t kFirstStartMark = 0xfc00;
+
+uint16_t add_state_index(uint16_t state, uint16_t used_index) {
+  return state == 0 ? 0 : state | used_index << kStateIndexShift;
+}
+
+uint16_t decode_state(uint16_t flags, uint16_t used_index) {
+  const uint16_t state = flags % (1 << kStateIndexShift);
+  return (flags & kCompletionFlag) == 0 && flags == add_state_index(state, used_index) ? state : 0;
+}
+
+/// Returns the lower and the upper half of the element's `id`.
+std::span<uint16_t, 2> get_id_words(vring_used_elem& element) {
+  return std::span<uint16_t, 2>(reinterpret_cast<uint16_t*>(&element.id), 2);
+}
 
 /// Returns the used ring's flags during a completion. The low bits of `used_index` follow `head`.
 uint16_t encode_completion(uint16_t head, uint16_t used_index) {
@@ -185,6 +205,103 @@ void Virtqueue::take_request(uint16_t head) {
   }
 }
 
+std::vector<uint16_t> Virtqueue::take_marked_prefix() {
+  std::vector<uint16_t> heads = list_available_heads();
+  while (!heads.empty() && (heads.back() >= size_ || !has_start_mark(heads.back()))) {
+    heads.pop_back();
+  }
+  for (size_t index = 0; index < heads.size(); ++index) {
+    if (peek_request().value_or(std::nullopt) == heads[index]) {
+      take_request(heads[index]);
+    } else {
+      heads.resize(index);
+    }
+  }
+  return heads;
+}
+
+void Virtqueue::add_start_mark(uint16_t head) {
+  if (!has_start_mark(head)) {
+    store_used_word<uint16_t>(get_mark_word(marked_heads_.size()), kFirstStartMark + head);
+    marked_heads_.push_back(head);
+    is_marked_.set(head);
+  }
+}
+
+void Virtqueue::replace_start_marks(std::span<const uint16_t> heads) {
+  marked_heads_.clear();
+  is_marked_.reset();
+  for (const uint16_t head : heads) {
+    add_start_mark(head);
+  }
+  for (size_t offset = marked_heads_.size(); offset < count_incomplete_requests(); ++offset) {
+    if (load_word(get_mark_word(offset)) != 0) {
+      store_used_word<uint16_t>(get_mark_word(offset), 0);
+    }
+  }
+}
+
+void Virtqueue::declare_marks_complete() {
+  are_marks_complete_ = true;
+  store_state();
+}
+
+void Virtqueue::load_start_marks(std::optional<uint16_t> interrupted_head) {
+  std::bitset<kMaxQueueSize> is_incomplete;
+  const size_t request_count = count_incomplete_requests();
+  for (size_t offset = 0; offset < request_count; ++offset) {
+    is_incomplete.set(load_available_slot(used_index_ + offset) % size_);
+  }
+  std::vector<uint16_t> heads;
+  for (size_t offset = 0; offset < request_count; ++offset) {
+    const uint16_t mark = load_word(get_mark_word(offset));
+    if (mark >= kFirstStartMark && is_incomplete.test(mark - kFirstStartMark)) {
+      heads.push_back(mark - kFirstStartMark);
+    }
+  }
+  // An agent that marks one write marks all.
+  are_marks_complete_ |= !heads.empty();
+  if (are_marks_complete_ && interrupted_head && is_incomplete.test(*interrupted_head)) {
+    heads.push_back(*interrupted_head);
+  }
+  replace_start_marks(heads);
+}
+
+void Virtqueue::advance_start_marks(uint16_t completed_head) {
+  if (marked_heads_.empty()) {
+    return;
+  }
+  if (const uint16_t first_head = marked_heads_.front(); first_head != completed_head) {
+    const size_t offset = std::ranges::find(marked_heads_, completed_head) - marked_heads_.begin();
+    store_used_word<uint16_t>(get_mark_word(offset), kFirstStartMark + first_head);
+    marked_heads_.resize(std::max(marked_heads_.size(), offset + 1));
+    marked_heads_[offset] = first_head;
+  }
+  marked_heads_.pop_front();
+  is_marked_.reset(completed_head);
+}
+
+uint16_t& Virtqueue::get_mark_word(size_t offset) const {
+  return get_id_words(rings_.used->ring[(used_index_ + offset) & (size_ - 1)])[1];
+}
+
+size_t Virtqueue::count_incomplete_requests() const {
+  return std::min<size_t>(static_cast<uint16_t>(load_word(rings_.available->idx) - used_index_),
+                          size_);
+}
+
+uint16_t Virtqueue::encode_state() const {
+  // Only a driver with event indexes must ignore the flags.
+  return add_state_index(are_marks_complete_ && has_event_index() ? kCompleteMarksFlag : 0,
+                         used_index_);
+}
+
+void Virtqueue::store_state() {
+  if (load_word(rings_.used->flags) != encode_state()) {
+    store_used_word(rings_.used->flags, encode_state());
+  }
+}
+
 Result<> Virtqueue::read_chain(uint16_t head, DescriptorChain& chain) const {
   chain.memory = state_.memory;
   const GuestMemory& memory = *chain.memory;
@@ -235,13 +352,13 @@ void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
   incomplete_heads_.erase(position);
   vring_used_elem& element = rings_.used->ring[used_index_ & (size_ - 1)];
   const bool is_slot_saved = load_word(element.len) == kSavedSlotLength;
-  const bool changes_slots = overtaken_count > 0 || is_slot_saved;
-  if (changes_slots) {
+  if (overtaken_count > 0 || is_slot_saved || has_start_mark(head)) {
     store_used_word(rings_.used->flags, encode_completion(head, used_index_));
   }
+  advance_start_marks(head);
   store_incomplete_heads(overtaken_count);
   if (is_slot_saved) {
-    store_available_slot(used_index_, load_word(element.id));
+    store_available_slot(used_index_, load_word(get_id_words(element)[0]));
   }
   // The length goes first, so that `head` never passes for a saved slot.
   store_used_word(element.len, written_bytes);
@@ -250,10 +367,9 @@ void Virtqueue::complete_request(uint16_t head, uint32_t written_bytes) {
   if (state_.inflight_region) {
     state_.inflight_region->begin_completion(index_, head, used_index_);
   }
-  store_used_word(rings_.used->idx, used_index_);
-  if (changes_slots) {
-    store_used_word<uint16_t>(rings_.used->flags, 0);
-  }
+  // The flags and the index change in one store.
+  store_used_word(*reinterpret_cast<uint32_t*>(rings_.used),
+                  uint32_t{used_index_} << 16 | encode_state());
   if (state_.inflight_region) {
     state_.inflight_region->end_completion(index_, head);
   }
@@ -331,16 +447,16 @@ Result<> Virtqueue::start_rings() {
   if (std::exchange(starts_at_used_index_, false)) {
     next_available_index_ = used_index_;
   }
-  undo_interrupted_completion();
+  are_marks_complete_ =
+      (decode_state(load_word(rings_.used->flags), used_index_) & kCompleteMarksFlag) != 0;
+  load_start_marks(undo_interrupted_completion());
+  store_state();
   recover_requests();
   return {};
 }
 
-void Virtqueue::undo_interrupted_completion() {
+std::optional<uint16_t> Virtqueue::undo_interrupted_completion() {
   const uint16_t flags = load_word(rings_.used->flags);
-  if ((flags & kCompletionFlag) == 0) {
-    return;
-  }
   const uint16_t head = (flags >> kCompletionHeadShift) % kMaxQueueSize;
   const uint16_t request_count = load_word(rings_.available->idx) - used_index_;
   if (flags == encode_completion(head, used_index_) && request_count > 0 &&
@@ -357,8 +473,9 @@ void Virtqueue::undo_interrupted_completion() {
       replace_available_slot(index, load_available_slot(index - 1));
     }
     replace_available_slot(used_index_, head);
+    return head;
   }
-  store_used_word<uint16_t>(rings_.used->flags, 0);
+  return std::nullopt;
 }
 
 void Virtqueue::recover_requests() {
@@ -390,7 +507,7 @@ void Virtqueue::replace_available_slot(uint16_t index, uint16_t head) {
   vring_used_elem& element = rings_.used->ring[index & (size_ - 1)];
   if (const uint16_t value = load_available_slot(index); value != head) {
     if (load_word(element.len) != kSavedSlotLength) {
-      store_used_word<uint32_t>(element.id, value);
+      store_used_word(get_id_words(element)[0], value);
       store_used_word(element.len, kSavedSlotLength);
     }
     store_available_slot(index, head);

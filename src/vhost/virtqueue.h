@@ -5,6 +5,9 @@
 // driver may fill that ring only once, so each slot gets its value back before the used index
 // passes it. Until then the used ring's unpublished element of the same index has that value.
 // While a completion changes slots, the used ring's flags identify it for the case of a crash.
+//
+// The rings have no common order. So the unpublished used elements also hold a *start mark* for
+// each incomplete write that may have taken effect. Marked writes that overlap are in one ring.
 #pragma once
 
 #include <bitset>
@@ -73,6 +76,18 @@ class Virtqueue {
   Result<std::optional<uint16_t>> peek_request();
   /// `head` is the result of `peek_request`.
   void take_request(uint16_t head);
+  /// Takes the available requests up to the last marked one, and returns their heads.
+  std::vector<uint16_t> take_marked_prefix();
+  /// `head` is an incomplete write, which may take effect from now on.
+  void add_start_mark(uint16_t head);
+  /// `heads` are incomplete. A crash within the call loses none of those that have a mark, if they
+  /// come first and keep their order.
+  void replace_start_marks(std::span<const uint16_t> heads);
+  const std::deque<uint16_t>& get_marked_heads() const { return marked_heads_; }
+  bool has_start_mark(uint16_t head) const { return is_marked_.test(head); }
+  /// Returns false if a write without a mark may have started, as under release 0.3.0.
+  bool are_marks_complete() const { return are_marks_complete_; }
+  void declare_marks_complete();
   Result<> read_chain(uint16_t head, DescriptorChain& chain) const;
   void complete_request(uint16_t head, uint32_t written_bytes);
   /// Interrupts the driver if it waits for one of the completions since the last call.
@@ -107,8 +122,20 @@ class Virtqueue {
   UsedPosition get_used_position() const { return {addresses_.used_user_addr, used_index_}; }
   Result<> map_rings();
   Result<> start_rings();
-  /// Makes the request of a completion that a crash has interrupted the first available one.
-  void undo_interrupted_completion();
+  /// Makes the request of a completion that a crash has interrupted the first available one, and
+  /// returns its head.
+  std::optional<uint16_t> undo_interrupted_completion();
+  /// The completion of `interrupted_head` may have removed its mark.
+  void load_start_marks(std::optional<uint16_t> interrupted_head);
+  /// Frees the next used element of its mark, and removes that of `completed_head`.
+  void advance_start_marks(uint16_t completed_head);
+  /// Returns the upper half of the `id` of the used element `offset` after the used index.
+  uint16_t& get_mark_word(size_t offset) const;
+  /// Returns the used ring's flags outside a completion.
+  uint16_t encode_state() const;
+  void store_state();
+  /// Includes the available ones.
+  size_t count_incomplete_requests() const;
   void recover_requests();
   /// Stores the first `count` of `incomplete_heads_` to their slots.
   void store_incomplete_heads(size_t count);
@@ -144,9 +171,13 @@ class Virtqueue {
   size_t unread_count_at_stop_ = 0;
   /// Of the taken and the interrupted requests, whose slots precede `next_available_index_`.
   std::deque<uint16_t> incomplete_heads_;
+  /// In the order of their used elements, which are the first unpublished ones.
+  std::deque<uint16_t> marked_heads_;
+  bool are_marks_complete_ = false;
   std::optional<UsedPosition> stop_position_;
   /// By head.
   std::bitset<kMaxQueueSize> is_taken_;
+  std::bitset<kMaxQueueSize> is_marked_;
   std::bitset<kMaxQueueSize> was_completed_;
   /// The driver has reused a head while its event index was 0. Linux leaves that index at 0 in a
   /// queue that it polls, and sets no flag.

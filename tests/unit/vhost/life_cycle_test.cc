@@ -81,10 +81,10 @@ TEST_F(LifeCycle, RestartRepeatsAStalledReadAfterTheWritesThatHaveOvertakenIt) {
 TEST_F(LifeCycle, FirstReadOfARestoredGuestYieldsToAWriteOfAnotherQueue) {
   guest.submit_read(1);
   complete_requests();
+  // The write has no start mark, which would put it first.
+  agent.reset();
   guest.submit_write(2, {0, 512}, 1);
-  run_turns();
   guest.submit_read(3, {0, 512}, 0);
-  run_turns();
   lose_inflight_region();
   restart_agent();
   ASSERT_THAT(get_backend().requests, SizeIs(1));

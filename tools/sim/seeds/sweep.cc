@@ -10,7 +10,6 @@
 #include <map>
 
 #include "base/error.h"
-#include "sim/seeds/seed_run.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -34,10 +33,10 @@ void add_counters(Counters& total, const Counters& part) {
   std::ranges::transform(total.values, part.values, total.values.begin(), std::plus());
 }
 
-void run_worker_seed(WorkerState& worker, uint64_t seed) {
+void run_worker_seed(WorkerState& worker, SeedFunction run, uint64_t seed) {
   worker.current_seed = seed;
   alarm(kSeedTimeoutSeconds);
-  const SeedResult result = run_seed(seed);
+  const SeedResult result = run(seed);
   add_counters(worker.counters, result.counters);
   worker.max_recovery_time = std::max(worker.max_recovery_time, result.recovery_time);
   if (result.violations.empty()) {
@@ -66,7 +65,7 @@ uint64_t print_totals(const SweepState& state) {
 
 }  // namespace
 
-uint64_t run_sweep(uint64_t first_seed, uint64_t seed_count, unsigned job_count) {
+uint64_t run_sweep(SeedFunction run, uint64_t first_seed, uint64_t seed_count, unsigned job_count) {
   void* memory =
       mmap(nullptr, sizeof(SweepState), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   FLOWDISK_CHECK(memory != MAP_FAILED);
@@ -78,7 +77,7 @@ uint64_t run_sweep(uint64_t first_seed, uint64_t seed_count, unsigned job_count)
     FLOWDISK_CHECK(pid >= 0);
     if (pid == 0) {
       for (uint64_t index = state.next_index++; index < seed_count; index = state.next_index++) {
-        run_worker_seed(worker, first_seed + index);
+        run_worker_seed(worker, run, first_seed + index);
       }
       _exit(0);
     }

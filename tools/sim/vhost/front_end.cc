@@ -23,6 +23,14 @@ void VhostFrontEnd::reconnect() {
   connect_timer_.start_after(1ms);
 }
 
+void VhostFrontEnd::continue_in_new_process(std::string socket_path) {
+  socket_path_ = std::move(socket_path);
+  inflight_file_.reset();
+  log_.reset();
+  channel_->received.clear();
+  reconnect();
+}
+
 void VhostFrontEnd::start_log() {
   const uint64_t size = driver_.get_options().memory_bytes / vhost::kLogPageBytes / 8;
   log_ = std::make_shared<MemoryFile>(size);
@@ -42,6 +50,9 @@ void VhostFrontEnd::stop_queues() {
 }
 
 void VhostFrontEnd::start_queues() {
+  if (!inflight_file_) {
+    return;  // The arrival of the region starts them.
+  }
   const DriverOptions& options = driver_.get_options();
   const uint64_t inflight_bytes =
       std::get<std::shared_ptr<MemoryFile>>(*inflight_file_)->get_bytes().size();

@@ -34,6 +34,9 @@ class VhostFrontEnd {
 
   /// Drops the connection, and connects again at once.
   void reconnect();
+  /// Like a migration or a restore: connects to `socket_path` without the inflight region and the
+  /// dirty log, and continues from the used indexes.
+  void continue_in_new_process(std::string socket_path);
   /// Starts the dirty log, on this connection and on later ones.
   void start_log();
   /// Stops each queue. Later starts use the available indexes in the replies.
@@ -68,7 +71,7 @@ class VhostFrontEnd {
   void send_addresses(uint32_t queue_index);
 
   IpcNamespace& paths_;
-  const std::string socket_path_;
+  std::string socket_path_;
   GuestDriver& driver_;
   const Duration reconnect_delay_;
   std::shared_ptr<IpcChannel> channel_ = std::make_shared<IpcChannel>();

@@ -54,7 +54,8 @@ bool GuestDriver::can_submit(uint64_t data_bytes) const {
 std::span<vring_desc> GuestDriver::submit_request(const GuestRequest& request) {
   while (queues_[++next_queue_index_ %= queues_.size()].free_heads.empty()) {
   }
-  Queue& queue = queues_[request.queue_index.value_or(has_single_queue_ ? 0 : next_queue_index_)];
+  Queue& queue =
+      queues_[request.queue_index.value_or(choose_queue ? choose_queue() : next_queue_index_)];
   const bool is_read = request.type == VIRTIO_BLK_T_IN || request.type == VIRTIO_BLK_T_GET_ID;
   const bool is_zero =
       request.type == VIRTIO_BLK_T_DISCARD || request.type == VIRTIO_BLK_T_WRITE_ZEROES;

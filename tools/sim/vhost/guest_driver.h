@@ -52,8 +52,9 @@ class GuestDriver {
   std::span<vring_desc> submit_request(const GuestRequest& request);
   /// Adds `head` to the available ring, and kicks if the back end has asked for that.
   void make_available(Queue& queue, uint16_t head) const;
-  /// Later requests without a `queue_index` use the first queue, which must have room.
-  void use_single_queue() { has_single_queue_ = true; }
+  void use_single_queue() {
+    choose_queue = [] { return 0; };
+  }
   /// A paused guest reads no completion.
   void set_paused(bool is_paused);
 
@@ -63,6 +64,9 @@ class GuestDriver {
   uint64_t get_address(const void* pointer) const {
     return static_cast<const std::byte*>(pointer) - memory_->get_bytes().data();
   }
+
+  /// Optional. Returns the queue of a request without a `queue_index`, which must have room.
+  Callback<size_t()> choose_queue;
 
  private:
   struct RequestBlock;
@@ -78,7 +82,6 @@ class GuestDriver {
 
   const DriverOptions options_;
   CompletionCallback on_completion_;
-  bool has_single_queue_ = false;
   const std::shared_ptr<MemoryFile> memory_;
   /// The end of each allocation, by its address.
   std::map<uint64_t, uint64_t> allocations_;

@@ -49,8 +49,10 @@ struct NullEvent final : Event {
 };
 
 /// Starts a queue on `image` without an inflight region, and completes its requests in the order of
-/// `heads`. Checks the resulting rings, and returns their state after each store.
-std::vector<RingImage> complete_requests(const RingImage& image, std::span<const uint16_t> heads) {
+/// `heads`. Checks the resulting rings, and returns their state after each store. The incomplete
+/// ones of `marked_heads` must have kept their start marks.
+std::vector<RingImage> complete_requests(const RingImage& image, std::span<const uint16_t> heads,
+                                         std::span<const uint16_t> marked_heads = {}) {
   const auto log = std::make_shared<SnapshotLog>();
   const RingImage& rings = log->memory->image = image;
   const auto memory = std::make_shared<GuestMemory>();
@@ -69,6 +71,13 @@ std::vector<RingImage> complete_requests(const RingImage& image, std::span<const
   while (const std::optional<uint16_t> head = queue.peek_request().value_or(std::nullopt)) {
     queue.take_request(*head);
     is_taken.set(*head);
+  }
+  for (const uint16_t head : marked_heads) {
+    // Without any mark, the order of the ring stands for them.
+    EXPECT_TRUE(
+        !is_taken.test(head) || queue.has_start_mark(head) ||
+        (queue.get_marked_heads().empty() && head == rings.slots[rings.used_index % kQueueSize]))
+        << "head " << head;
   }
   for (const uint16_t head : heads) {
     if (is_taken.test(head)) {
@@ -91,6 +100,23 @@ TEST(VirtqueueCrash, EachRequestCompletesOnceAfterTwoCrashesAtAnyStores) {
       EXPECT_EQ(first_crash.used_flags & VRING_USED_F_NO_NOTIFY, 0);
       for (const RingImage& second_crash : complete_requests(first_crash, kDriverSlots)) {
         complete_requests(second_crash, heads);
+        ASSERT_FALSE(HasFailure()) << "completion order " << testing::PrintToString(heads);
+      }
+    }
+  } while (std::ranges::next_permutation(heads).found);
+}
+
+TEST(VirtqueueCrash, StartMarksOutliveTwoCrashesAtAnyStores) {
+  constexpr std::array<uint16_t, 2> kMarkedHeads{1, 0};
+  RingImage image;
+  for (size_t index = 0; index < kMarkedHeads.size(); ++index) {
+    image.elements[(kFirstIndex + index) % kQueueSize].id = (0xfc00U + kMarkedHeads[index]) << 16;
+  }
+  std::array<uint16_t, kQueueSize> heads{0, 1, 2, 3};
+  do {
+    for (const RingImage& first_crash : complete_requests(image, heads, kMarkedHeads)) {
+      for (const RingImage& second_crash : complete_requests(first_crash, heads, kMarkedHeads)) {
+        complete_requests(second_crash, kDriverSlots, kMarkedHeads);
         ASSERT_FALSE(HasFailure()) << "completion order " << testing::PrintToString(heads);
       }
     }

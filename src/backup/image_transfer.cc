@@ -1,5 +1,7 @@
 #include "backup/image_transfer.h"
 
+#include <algorithm>
+
 #include "backup/progress_bar.h"
 #include "backup/range_copy.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 /// Reading a shorter range costs less than asking for its holes.
 constexpr uint64_t kMinExaminedBytes = 4 * kMiB;
+/// One scan for holes also covers the gap after a change, up to this multiple of its length.
+constexpr uint64_t kMaxGapRatio = 16;
 
 RangeList scan_image(const NbdImage& image) {
   const uint64_t size = image.get_size();
@@ -19,16 +23,35 @@ RangeList scan_image(const NbdImage& image) {
   return ranges;
 }
 
-/// Returns `changes` without its large holes.
+/// Adds the parts of the ascending `changes` that are no holes to `data`.
+void add_allocated_parts(const NbdImage& source, std::span<const ByteRange> changes,
+                         RangeList& data) {
+  const auto add_parts = [&](ByteRange range) {
+    for (auto change = std::ranges::upper_bound(changes, range.offset, {}, &ByteRange::end);
+         change != changes.end() && change->offset < range.end(); ++change) {
+      const uint64_t start = std::max(change->offset, range.offset);
+      data.add_range({start, std::min(change->end(), range.end()) - start});
+    }
+  };
+  const ByteRange span{changes.front().offset, changes.back().end() - changes.front().offset};
+  if (span.length < kMinExaminedBytes) {
+    add_parts(span);
+  } else {
+    source.visit_ranges(span, add_parts, [](uint64_t) {});
+  }
+}
+
+/// Returns `changes` without the holes of those that are large or close together.
 RangeList list_changed_data(const NbdImage& source, const RangeList& changes,
                             uint64_t cluster_bytes) {
   RangeList data(source.get_size(), cluster_bytes);
-  for (const ByteRange& change : changes.get_ranges()) {
-    if (change.length < kMinExaminedBytes) {
-      data.add_range(change);
-    } else {
-      source.visit_ranges(change, [&](ByteRange range) { data.add_range(range); }, [](uint64_t) {});
-    }
+  for (std::span<const ByteRange> rest = changes.get_ranges(); !rest.empty();) {
+    const auto last = std::ranges::adjacent_find(rest, [](ByteRange change, ByteRange next) {
+      return next.offset - change.end() > kMaxGapRatio * change.length;
+    });
+    const size_t count = last == rest.end() ? rest.size() : last - rest.begin() + 1;
+    add_allocated_parts(source, rest.first(count), data);
+    rest = rest.subspan(count);
   }
   return data;
 }

@@ -239,7 +239,8 @@ void link_disk(HostAttachments& attachments, const std::string& disk, const Doma
 void record_fence_check(const Arguments& arguments, HostAttachments& attachments,
                         const std::string& disk, const Domain& domain) {
   if (attachments.has_no_fenced_host(disk)) {
-    open_stop_records(arguments, domain).store_checked_socket(disk, libvirt::get_linked_socket(disk));
+    open_stop_records(arguments, domain)
+        .store_checked_socket(disk, libvirt::get_linked_socket(disk));
   }
 }
 

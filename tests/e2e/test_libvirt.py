@@ -275,7 +275,9 @@ def test_restore_without_a_manager_needs_the_host_that_saved(cluster, directory,
     expect_refusal(hosts[1].run_virsh("restore", image, check=False), "no leading manager")
 
 
-def test_fenced_image_is_refused_without_a_manager_on_the_host_that_saved(cluster, directory, hosts):
+def test_fenced_image_is_refused_without_a_manager_on_the_host_that_saved(
+    cluster, directory, hosts
+):
     fenced, successor, _ = hosts
     domain = write_domain(directory)
     fenced.run_virsh("create", domain)

@@ -138,6 +138,22 @@ def test_exports_form_a_chain_that_qemu_and_import_read(cluster, tmp_path):
     expect_error(cluster, "does not exist", "disk", "show", "wrong")
 
 
+def test_incremental_export_reads_no_scattered_holes(cluster, tmp_path):
+    uri = cluster.create_attached_disk("trimmed", size="64M")
+    write_random_data(uri, [(0, 16 * MIB)])
+    base, increment = tmp_path / "base.qcow2", tmp_path / "increment.qcow2"
+    cluster.run("snapshot", "create", "trimmed@a")
+    cluster.run("snapshot", "export", "trimmed@a", base, host="host-1")
+    with connect_nbd(uri) as disk:
+        for offset in range(0, 16 * MIB, 128 * KIB):
+            disk.trim(64 * KIB, offset)
+    write_random_data(uri, [(8 * MIB, 64 * KIB)])
+    cluster.run("snapshot", "create", "trimmed@b")
+    export = ["snapshot", "export", "trimmed@b", increment]
+    assert cluster.run_json(*export, host="host-1", backing=base)["copied_bytes"] == 64 * KIB
+    run_program("qemu-img", "compare", "-F", "raw", increment, uri)
+
+
 def test_incremental_export_crosses_a_rollback(cluster, tmp_path):
     uri = cluster.create_attached_disk("rolled", size="64M")
     write_random_data(uri, [(0, 8 * MIB)])

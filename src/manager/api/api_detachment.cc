@@ -281,7 +281,8 @@ void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyC
                      reply = std::move(reply)](Result<Json> disk) mutable {
     if (disk && is_hook) {
       // A hook may name any disk here, but may read none.
-      disk = Json{{"name", disk->at("name")}, {"ended_vhost_user_socket", make_nullable(*ended_socket)}};
+      disk = Json{{"name", disk->at("name")},
+                  {"ended_vhost_user_socket", make_nullable(*ended_socket)}};
     }
     reply(std::move(disk));
   };

@@ -108,7 +108,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       summary: Detach a disk from every host, or from `host` alone to end a migration.
-      description: Answers 409 while one of these exports has a client, or its host does not answer. With `force`, it answers 503 if the change is stored but the servers have not confirmed it; repeat the request. The reply to a libvirt hook also has `ended_vhost_user_socket`, which is null if the request ended no export.
+      description: Answers 409 while one of these exports has a client, or its host does not answer. With `force`, it answers 503 if the change is stored but the servers have not confirmed it; repeat the request. The reply to a libvirt hook has only `name` and `ended_vhost_user_socket`, which is null if the request ended no export.
       requestBody:
         content:
           application/json:
@@ -137,18 +137,18 @@ paths:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
       summary: Check that a saved VM of the disk may continue on `host`. Changes nothing.
-      description: Answers 409 while the disk has fenced hosts, unless `host` has used it last and has saved its VM.
+      description: Answers 409 while a host that has lost the disk by force may have saved its VM.
       requestBody:
         required: true
         content:
           application/json:
-            schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}, has_saved_vm: {type: boolean, description: The disk's latest VM on `host` was saved.}}}
+            schema: {type: object, additionalProperties: false, required: [host], properties: {host: {type: string}, has_saved_vm: {type: boolean, description: Has no effect.}}}
       responses:
         "200":
           description: The latest export of `host` that ended without force.
           content:
             application/json:
-              schema: {type: object, required: [disk_id, detached_export_generation], properties: {disk_id: {type: string}, detached_export_generation: {type: integer, nullable: true, description: Null unless a hook has attached the disk and `host` is among the last 32 that were detached.}}}
+              schema: {type: object, required: [disk_id, detached_export_generation], properties: {disk_id: {type: string, nullable: true, description: Null for a hook without such an export.}, detached_export_generation: {type: integer, nullable: true, description: Null unless a hook has attached the disk and `host` is among the last 32 that were detached.}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/deleted-disks:
     get:

@@ -241,8 +241,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                      request.host);
   }
 
-  /// The hook lets one domain per host use a disk, so `request.host` has no fenced one. Returns
-  /// true if `disk` has changed.
+  /// The hook lets one domain per host use a disk, so `request.host` runs no fenced one, although
+  /// it may have saved that. Returns true if `disk` has changed.
   static bool record_domain(pb::DiskRecord& disk, const AttachRequest& request) {
     bool is_new_domain = !disk.has_libvirt_domain();
     disk.set_has_libvirt_domain(true);
@@ -250,6 +250,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
       disk.set_libvirt_domain_uuid(request.domain_uuid);
       is_new_domain = true;
     }
+    record_fenced_image(disk, request.host);
     return remove_fenced_host(disk, request.host) || is_new_domain;
   }
 
@@ -258,7 +259,7 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   static Result<> authorize_hook(const pb::DiskRecord& disk, const AttachRequest& request) {
     const bool is_blank =
         disk.attach_epoch() == 0 && disk.attach_epoch_floor() == 0 && !disk.has_view();
-    const bool is_last_host = disk.host().empty() && disk.previous_host() == request.host &&
+    const bool is_last_host = disk.host().empty() && disk.previous_host() == request.host && !disk.is_previous_host_fenced() &&
                               std::ranges::count(disk.fenced_hosts(), request.host) == 0;
     if (is_blank || is_last_host || disk.host() == request.host ||
         disk.standby_host() == request.host ||
@@ -412,28 +413,28 @@ Result<Json> check_saved_vm(const ApiCall& call) {
   FieldReader fields(call.input);
   fields.require_fields({"host"});
   const std::string host = fields.read_name("host");
-  const bool has_saved_vm = fields.read_flag("has_saved_vm");
+  // A hook of release 0.3.0 sends it.
+  fields.read_flag("has_saved_vm");
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   FLOWDISK_RETURN_IF_ERROR(authorize_host(call, host, /*is_forced=*/false));
   const auto stored = resolve_disk(call.state.catalog, call.name);
   FLOWDISK_RETURN_IF_ERROR(stored);
   const pb::DiskRecord& disk = **stored;
-  if (disk.fenced_hosts().empty() ||
-      (has_saved_vm && host == (disk.host().empty() ? disk.previous_host() : disk.host()))) {
+  const auto& hosts = disk.fenced_hosts().empty() ? disk.fenced_image_hosts() : disk.fenced_hosts();
+  if (hosts.empty()) {
     Json reply{{"disk_id", format_disk_id(disk.id())}, {"detached_export_generation", nullptr}};
-    for (const pb::DiskRecord::DetachedExport& entry : disk.detached_exports()) {
-      if (entry.host() == host) {
-        reply["detached_export_generation"] = entry.generation();
-      }
+    if (const auto entry = std::ranges::find(disk.detached_exports(), host, &pb::DiskRecord::DetachedExport::host); entry != disk.detached_exports().end()) {
+      reply["detached_export_generation"] = entry->generation();
+    } else if (call.client.role == Role::kHook) {
+      reply["disk_id"] = nullptr;
     }
     return reply;
   }
   return make_error(ErrorCode::kConflict,
                     "the saved VM may be fenced, because host {0} has lost disk {1} by force; "
                     "delete every image of that host's VM, and run 'flowdisk disk detach {2} "
-                    "--host {3}'",
-                    quote_text(disk.fenced_hosts(0)), quote_text(disk.name()), disk.name(),
-                    disk.fenced_hosts(0));
+                    "--host {3}' as an admin",
+                    quote_text(hosts[0]), quote_text(disk.name()), disk.name(), hosts[0]);
 }
 
 Result<Json> record_consent(const ApiCall& call) {

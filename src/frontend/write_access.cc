@@ -132,6 +132,14 @@ bool WriteAccessTable::is_peer_excluded(ConnectionRank rank) const {
   return entry != open_connections_.end() && find_unidentified_age(entry->second) == 0;
 }
 
+bool WriteAccessTable::has_write_history() const {
+  const auto has_written = [](const auto& entry) {
+    return entry.second.write_history != WriteHistory::kNone;
+  };
+  return std::ranges::any_of(open_connections_, has_written) ||
+         std::ranges::any_of(interrupted_connections_, has_written);
+}
+
 bool WriteAccessTable::remove_interrupted_reader(const RankedConnection& connection) {
   for (const auto& [rank, entry] : interrupted_connections_ | std::views::reverse) {
     if (is_same_client(entry, connection) && entry.write_history == WriteHistory::kNone) {

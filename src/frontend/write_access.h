@@ -121,6 +121,8 @@ class WriteAccessTable {
   bool has_lost_access(ConnectionRank rank) const;
   /// Returns true if no further connection of the peer of `rank`, an open one, can write either.
   bool is_peer_excluded(ConnectionRank rank) const;
+  /// Returns true if an open or interrupted NBD connection has written, or continues one that has.
+  bool has_write_history() const;
   const std::string& get_writer_description() const { return writer_description_; }
 
   /// The export of `generation`, on another host, may have written. If that is new, a write that

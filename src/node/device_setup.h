@@ -15,7 +15,21 @@ void update_device_setup(SocketMessageList& setup, SocketMessage message);
 /// Returns true if `setup` begins with `kBeginTransfer`, in which an agent stores the connection's
 /// rank.
 bool has_transfer_header(const SocketMessageList& setup);
-/// Returns the descriptor of the latest dirty log, or -1.
-int find_dirty_log(const SocketMessageList& setup);
+
+struct FilePosition {
+  int descriptor = -1;
+  uint64_t offset = 0;
+};
+
+/// Returns the start of the latest dirty log, or the descriptor -1.
+FilePosition find_dirty_log(const SocketMessageList& setup);
+
+/// A used ring whose changes QEMU has asked to log.
+struct LoggedRing {
+  FilePosition position;
+  uint64_t guest_address = 0;
+};
+
+std::vector<LoggedRing> list_logged_rings(const SocketMessageList& setup);
 
 }  // namespace flowdisk

@@ -14,6 +14,7 @@
 #include "linux/network/unix_socket.h"
 #include "node/connection_transfer.h"
 #include "node/device_setup.h"
+#include "node/orphaned_rings.h"
 #include "vhost/client.h"
 
 namespace flowdisk {
@@ -77,6 +78,9 @@ class OrphanedGuest {
     }
     if (state_ == IpcState::kLogging && (!has_agent_ended_ || scan_dirty_log())) {
       state_ = IpcState::kStarted;
+      if (has_agent_ended_) {
+        confirm_dirty_log();
+      }
     }
     if (!has_next_agent) {
       export_deadline_ = Clock::now() + kExportTimeout;
@@ -112,6 +116,7 @@ class OrphanedGuest {
       ++refusal_count_;
       // The agent may have marked pages.
       log_offset_ = 0;
+      is_log_confirmed_ = false;
     }
     return status;
   }
@@ -119,11 +124,20 @@ class OrphanedGuest {
   /// Scans a further part of the log. Returns true once QEMU has read and cleared all of it.
   bool scan_dirty_log() {
     std::vector<uint8_t> bytes(kLogScanBytes);
-    const ssize_t size = pread(find_dirty_log(setup_), bytes.data(), bytes.size(), log_offset_);
+    const FilePosition log = find_dirty_log(setup_);
+    const ssize_t size = pread(log.descriptor, bytes.data(), bytes.size(),
+                               static_cast<off_t>(log.offset) + log_offset_);
     bytes.resize(std::max<ssize_t>(size, 0));
     log_offset_ +=
         std::ranges::find_if(bytes, [](uint8_t bits) { return bits != 0; }) - bytes.begin();
     return bytes.empty();
+  }
+
+  /// Tells a migration's destination that no page is lost.
+  void confirm_dirty_log() {
+    if (!std::exchange(is_log_confirmed_, true)) {
+      clear_unread_log_flags(setup_);
+    }
   }
 
   bool receive_message() {
@@ -187,6 +201,7 @@ class OrphanedGuest {
   /// After a reply without a payload, QEMU continues from the ring's used index.
   bool answer_stop() {
     state_ = IpcState::kStopped;
+    confirm_dirty_log();
     return send_reply(MessageType::kGetRingBase, {});
   }
 
@@ -201,6 +216,7 @@ class OrphanedGuest {
   int refusal_count_ = 0;
   /// Each earlier byte of the dirty log has been zero since the agent's last write.
   off_t log_offset_ = 0;
+  bool is_log_confirmed_ = false;
   const std::string path_ = get_socket_path(socket_.get());
   const Clock::time_point start_time_ = Clock::now();
   Clock::time_point export_deadline_ = start_time_ + kExportTimeout;

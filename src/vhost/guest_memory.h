@@ -60,6 +60,7 @@ class GuestMemory {
 class DirtyLog {
  public:
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+  bool is_enabled() const { return is_enabled_; }
   void set_bitmap(std::shared_ptr<SharedMemory> bitmap);
   /// Returns true if the front end has asked for the log and has not supplied its bitmap yet.
   bool is_missing() const { return is_enabled_ && !bitmap_; }

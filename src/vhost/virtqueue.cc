@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "vhost/ring_state.h"
 #include "vhost/shared_word.h"
 
 namespace flowdisk::vhost {
@@ -11,24 +12,9 @@ namespace {
 /// Marks a used element whose `id` is the driver's value of an available slot. No reply has
 /// this length, which is neither 0 nor 1 modulo the sector size.
 constexpr uint32_t kSavedSlotLength = 0xfd51'07ed;
-/// In the used ring's flags, above `VRING_USED_F_NO_NOTIFY`.
-constexpr uint16_t kCompletionFlag = 2;
 constexpr int kCompletionHeadShift = 2;
-/// In the used ring's flags without `kCompletionFlag`. They count only if the low bits of the used
-/// index follow, because an agent of release 0.3.0 advances that index without clearing them.
-constexpr uint16_t kCompleteMarksFlag = 4;
-constexpr int kStateIndexShift = 5;
 /// A start mark is this value plus the head.
 constexpr uint16_t kFirstStartMark = 0xfc00;
-
-uint16_t add_state_index(uint16_t state, uint16_t used_index) {
-  return state == 0 ? 0 : state | used_index << kStateIndexShift;
-}
-
-uint16_t decode_state(uint16_t flags, uint16_t used_index) {
-  const uint16_t state = flags % (1 << kStateIndexShift);
-  return (flags & kCompletionFlag) == 0 && flags == add_state_index(state, used_index) ? state : 0;
-}
 
 /// Returns the lower and the upper half of the element's `id`.
 std::span<uint16_t, 2> get_id_words(vring_used_elem& element) {
@@ -106,6 +92,7 @@ Result<> Virtqueue::set_kick(std::unique_ptr<Event> kick) {
     FLOWDISK_RETURN_IF_ERROR(start_rings());
   }
   kick_ = std::move(kick);
+  store_state();
   // The previous process may have ended between a completion and its interrupt.
   set_call(std::move(call_));
   return {};
@@ -143,9 +130,11 @@ std::optional<uint16_t> Virtqueue::finish_stop() {
   unread_count_at_stop_ = count_unread_completions();
   if (is_started()) {
     stop_position_ = get_used_position();
+    kick_.reset();
+    // QEMU reads the log after the reply.
+    store_state();
   }
   is_stopping_ = has_failed_ = false;
-  kick_.reset();
   rings_ = {};
   interrupted_requests_.clear();
   next_available_index_ -= std::exchange(incomplete_heads_, {}).size();
@@ -291,9 +280,11 @@ size_t Virtqueue::count_incomplete_requests() const {
 }
 
 uint16_t Virtqueue::encode_state() const {
-  // Only a driver with event indexes must ignore the flags.
-  return add_state_index(are_marks_complete_ && has_event_index() ? kCompleteMarksFlag : 0,
-                         used_index_);
+  // Only a driver with event indexes must ignore the flags, so others get none that lasts.
+  return encode_ring_state((are_marks_complete_ && has_event_index() ? kCompleteMarksFlag : 0) |
+                               (state_.log.is_enabled() && is_started() ? kUnreadLogFlag : 0) |
+                               (state_.has_lost_pages ? kLostPagesFlag : 0),
+                           used_index_);
 }
 
 void Virtqueue::store_state() {
@@ -447,8 +438,11 @@ Result<> Virtqueue::start_rings() {
   if (std::exchange(starts_at_used_index_, false)) {
     next_available_index_ = used_index_;
   }
-  are_marks_complete_ =
-      (decode_state(load_word(rings_.used->flags), used_index_) & kCompleteMarksFlag) != 0;
+  const uint16_t ring_state = decode_ring_state(load_word(rings_.used->flags), used_index_);
+  are_marks_complete_ = (ring_state & kCompleteMarksFlag) != 0;
+  // The QEMU process that has lost the log still has the used inflight region.
+  state_.has_lost_pages |= (ring_state & kLostPagesFlag) != 0 ||
+                           ((ring_state & kUnreadLogFlag) != 0 && region && !region->was_used());
   load_start_marks(undo_interrupted_completion());
   store_state();
   recover_requests();

@@ -25,6 +25,8 @@ struct DeviceState {
   std::shared_ptr<const GuestMemory> memory = std::make_shared<GuestMemory>();
   DirtyLog log;
   std::optional<InflightRegion> inflight_region;
+  /// A ring has started with `kLostPagesFlag`, or gets it. Every request to the disk then fails.
+  bool has_lost_pages = false;
 };
 
 /// The buffers of one request.
@@ -53,6 +55,8 @@ class Virtqueue {
   /// `call` is null if the driver polls.
   void set_call(std::unique_ptr<Event> call);
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+  /// Updates the used ring's flags (ring_state.h). Requires mapped rings.
+  void store_state();
   /// Finds the rings in `DeviceState::memory`, and gives a failed queue another attempt.
   void handle_memory_changed();
 
@@ -133,7 +137,6 @@ class Virtqueue {
   uint16_t& get_mark_word(size_t offset) const;
   /// Returns the used ring's flags outside a completion.
   uint16_t encode_state() const;
-  void store_state();
   /// Includes the available ones.
   size_t count_incomplete_requests() const;
   void recover_requests();

@@ -142,6 +142,32 @@ def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_clust
             assert front_end.socket.recv(1) == b""
 
 
+def test_holder_that_answers_a_stop_confirms_the_dirty_log(start_cluster):
+    unread_log_flag = 8
+    cluster = start_cluster(**SMALL_CLUSTER_OPTIONS)
+    cluster.run("disk", "create", "vm", size=1 << 20)
+    with (
+        connect_front_end(cluster, "vm") as front_end,
+        open(os.memfd_create("log"), "wb") as log,
+    ):
+        # The last byte stays unread.
+        os.pwrite(log.fileno(), b"\1", 4095)
+        front_end.send_message(SET_LOG_BASE, struct.pack("<QQ", 4096, 0), log.fileno())
+        assert len(front_end.socket.recv(20)) == 20
+        front_end.send_message(SET_FEATURES, struct.pack("<Q", FEATURE_LOG_ALL))
+        addresses = struct.pack("<II4Q", 0, 1, DESCRIPTORS, USED, AVAILABLE, USED)
+        front_end.send_message(SET_VRING_ADDR, addresses)
+        front_end.send_message(GET_QUEUE_NUM, b"")
+        assert len(front_end.socket.recv(20)) == 20
+        cluster.control("kill", "host-0")
+        assert front_end.memory[USED] == unread_log_flag
+
+        front_end.send_message(GET_VRING_BASE, bytes(8))
+        assert front_end.socket.recv(20)
+        assert front_end.memory[USED] == 0
+        assert os.pread(log.fileno(), 1, 0)[0] == 1 << USED // 4096
+
+
 @pytest.mark.parametrize("is_migrating", [True, False])
 def test_next_agent_serves_the_open_connection(start_cluster, is_migrating):
     cluster = start_cluster(**SMALL_CLUSTER_OPTIONS)

@@ -84,6 +84,7 @@ std::vector<RingImage> complete_requests(const RingImage& image, std::span<const
       queue.complete_request(head, 1);
     }
   }
+  queue.finish_stop();
   EXPECT_EQ(rings.used_index, rings.available_index);
   EXPECT_TRUE(std::ranges::is_permutation(rings.elements, kDriverSlots, {}, &vring_used_elem::id));
   EXPECT_EQ(rings.slots, kDriverSlots);

@@ -88,3 +88,19 @@ The history recorder, 60 s per run on a busy machine, with both protocols:
 | with the check corrected | those four; 7311 to 7314, which also kill holders; 901 and 904 | no violation |
 
 No run showed MOVE-26, in which a repeated write replaced that of an aborted migration's destination. A review found it. Surviving connections had made it reachable without any resend.
+
+## After a close, an error avoids the wrong answer
+
+The proof assumed that the last write must succeed. If it fails, both histories are valid. The agent now records a checksum of each sector that another connection reads while a writer is interrupted (`ObservedSectors`).
+In the [first second](MOVE-31-resend-after-aborted-migration.md) of the reconnection, it refuses a write that would bring such a value back.
+
+| Option | Result, by reading |
+| --- | --- |
+| Refuse all overlapping resends | It would break P3 for every client with overlapping writes, although nobody else reads. |
+| The same, if another connection exists | The agent must hold the resends for a second to see all of them. Most errors would still prevent nothing. |
+| **Refuse only the return to a value that another connection has read** | Chosen. It delays nothing, and a client without a second reader never gets the error. |
+
+- **Cost:** A new write in that second fails if it restores such a value. The record takes up to about 1 MiB per disk, until the next ordinary write.
+- **What remains:** A read from before the crash. Its record would have to outlive both the agent and its holder, for every read that passes a write whose reply the client has not read.
+  Also a resend after that second, a resent trim that arrives after the reply to the write before it, and a snapshot as the reader.
+- **Tests:** `Resends.*`. `DoNotRestoreAValueThatWasReadBeforeTheCrash` is an expected failure.

@@ -16,8 +16,9 @@ class ResendWindow {
   bool is_open() const { return is_open_; }
 
   void record_request(uint64_t payload_bytes) {
+    ++request_count_;
     // The resend behind a large one arrives that much later.
-    if (is_open_ && ++request_count_ <= kMaxResendCount &&
+    if (is_open_ && request_count_ <= kMaxResendCount &&
         (request_count_ == 1 || payload_bytes >= kMiB)) {
       remaining_step_count_ = kStepCount;
       timer_.start_after(kResendWindow / kStepCount);

@@ -99,7 +99,13 @@ bool RetainedFile::replace_owner(uint64_t expected_owner, uint64_t owner) {
 ssize_t RetainedFile::receive_bytes(int socket) {
   iovec vector{get_input_buffer().data(), kInputBytes};
   mmsghdr& message = get_header().receives.start_transfer({&vector, 1});
-  return recvmmsg(socket, &message, 1, MSG_DONTWAIT, nullptr) < 0 ? ssize_t{-1} : message.msg_len;
+  int message_count = recvmmsg(socket, &message, 1, MSG_DONTWAIT, nullptr);
+  // A peer that closes with unread replies sets this error once. Unlike `recv`, this call returns
+  // it before the peer's last bytes.
+  if (message_count < 0 && errno == ECONNRESET) {
+    message_count = recvmmsg(socket, &message, 1, MSG_DONTWAIT, nullptr);
+  }
+  return message_count < 0 ? ssize_t{-1} : message.msg_len;
 }
 
 ssize_t RetainedFile::send_vectors(int socket, std::span<iovec> vectors) {

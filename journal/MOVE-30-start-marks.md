@@ -5,7 +5,7 @@ Found by an independent test of the clients, with a Linux guest and a QEMU migra
 - **Symptom:** W1 is applied and returns to its ring at the switch. The guest reads it in another queue, and writes W3. The destination then repeats W1, and the acknowledged W3 is lost (P2).
 - **Cause:** Only the inflight region ordered the requests of different queues, and it does not migrate. The destination served the rings in turn.
 - **The same cause:** a restored VM; a crash of the destination's agent, which lost its plan of the runs; and a stalled read. The region had that read behind the run that overtook it, but after a crash the ring had it first,
-  so the run counted as unstarted. A second tester showed the last one on processes: an NBD reader on the destination got 2, 1, 2.
+  so the run counted as unstarted. That is [MOVE-33](MOVE-33-stalled-read-hides-run.md).
 - **Invariant:** A write that may have taken effect precedes every incomplete request that has not, in all queues and processes.
 - **Fix:** Before the backend gets a write, the agent stores a mark for it in guest memory ([format](../docs/vhost-user.md#protocol)). Each start of the rings takes the requests up to the last mark of each ring as interrupted ones,
   and runs the marked ones first (`Device::collect_interrupted_requests`). Marked writes that overlap are a run of one ring, so no order between rings is needed.

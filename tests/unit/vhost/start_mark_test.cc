@@ -142,6 +142,44 @@ TEST_F(StartMarks, AreInferredFromTheInflightRegionOfAnOlderAgent) {
   EXPECT_THAT(take_values(), ElementsAre(2, 2, 3, 0));
 }
 
+class ReturnedRead : public StartMarks {
+ protected:
+  ReturnedRead() {
+    guest.submit_read(7, kSector);
+    submit_write(1, 0);
+    stop_queues();
+  }
+
+  void start_queues() {
+    guest.front_end.start_queues();
+    run_turns();
+  }
+
+  void stall_original() {
+    frontend::Request& read = get_backend().requests.at(0);
+    read.client->record_stall(read);
+    run_turns();
+  }
+};
+
+TEST_F(ReturnedRead, IsRepeatedBeforeALaterWrite) {
+  start_queues();
+  EXPECT_THAT(take_values(), ElementsAre(0, 0, 1));
+}
+
+TEST_F(ReturnedRead, BlocksNoWriteIfItHasStalledBeforeTheStart) {
+  stall_original();
+  start_queues();
+  EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, 0));
+}
+
+TEST_F(ReturnedRead, BlocksNoWriteOnceItHasStalled) {
+  start_queues();
+  ASSERT_THAT(get_backend().list_offsets(), ElementsAre(0));
+  stall_original();
+  EXPECT_THAT(get_backend().list_offsets(), ElementsAre(0, 0));
+}
+
 class ReadOfSeveralParts : public ExportFixture {
  protected:
   ReadOfSeveralParts() {

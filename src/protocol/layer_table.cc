@@ -1,9 +1,13 @@
 #include "protocol/layer_table.h"
 
 #include <algorithm>
+#include <map>
 
 namespace flowdisk {
 namespace {
+
+/// Keeps a `LayerState` within a disk's label. The snapshots of older sizes get a larger one.
+constexpr int kMaxFrozenSizeCount = 1024;
 
 /// Returns the interval that contains `layer`, or null.
 const pb::LayerInterval* find_interval(const pb::LayerTable& table, uint32_t layer) {
@@ -28,6 +32,38 @@ void merge_revoked_reader(pb::LayerState& target, const pb::RevokedReader& sourc
   const auto index = entry - readers.begin();
   *readers.Add() = source;
   std::rotate(readers.pointer_begin() + index, readers.pointer_end() - 1, readers.pointer_end());
+}
+
+bool is_valid_size(uint64_t size_bytes) {
+  return size_bytes > 0 && size_bytes <= kMaxDiskBytes && size_bytes % kSectorBytes == 0;
+}
+
+void merge_sizes(pb::LayerState& target, const pb::LayerState& source) {
+  if (is_valid_size(source.size_bytes())) {
+    target.set_size_bytes(std::max(target.size_bytes(), source.size_bytes()));
+  }
+  if (source.frozen_sizes().empty()) {
+    return;
+  }
+  std::map<uint32_t, uint64_t> sizes;
+  for (const pb::LayerState* state : {&std::as_const(target), &source}) {
+    for (const pb::FrozenSize& entry : state->frozen_sizes()) {
+      if (entry.last_layer() < kMaxLayer && is_valid_size(entry.size_bytes())) {
+        sizes[entry.last_layer()] = std::max(sizes[entry.last_layer()], entry.size_bytes());
+      }
+    }
+  }
+  auto& entries = *target.mutable_frozen_sizes();
+  entries.Clear();
+  for (const auto [layer, size_bytes] : sizes) {
+    // A disk never shrinks.
+    if (entries.empty() || size_bytes > entries.rbegin()->size_bytes()) {
+      entries.Add()->set_size_bytes(size_bytes);
+    }
+    entries.rbegin()->set_last_layer(layer);
+    target.set_size_bytes(std::max(target.size_bytes(), size_bytes));
+  }
+  entries.DeleteSubrange(0, std::max(0, entries.size() - kMaxFrozenSizeCount));
 }
 
 }  // namespace
@@ -66,6 +102,12 @@ uint32_t find_unreleased_layer(const pb::LayerTable& table, LayerId layer) {
   return interval != nullptr ? interval->last() + 1 : layer;
 }
 
+std::optional<uint64_t> find_frozen_size(const pb::LayerState& state, uint32_t layer) {
+  const auto entry =
+      std::ranges::lower_bound(state.frozen_sizes(), layer, {}, &pb::FrozenSize::last_layer);
+  return entry != state.frozen_sizes().end() ? std::optional(entry->size_bytes()) : std::nullopt;
+}
+
 void merge_layer_table(pb::LayerTable& target, const pb::LayerTable& source) {
   target.set_sealed_layer(raise_layer(target.sealed_layer(), source.sealed_layer()));
   for (const pb::LayerInterval& interval : source.released()) {
@@ -87,6 +129,7 @@ void merge_layer_state(pb::LayerState& target, const pb::LayerState& source) {
   if (target.ancestors().empty() && source.ancestors_size() <= kMaxAncestorCount) {
     *target.mutable_ancestors() = source.ancestors();
   }
+  merge_sizes(target, source);
   for (const pb::RevokedReader& reader : source.revoked_readers()) {
     merge_revoked_reader(target, reader);
   }

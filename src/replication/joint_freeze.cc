@@ -37,8 +37,10 @@ void JointFreeze::freeze_when_ready() {
   }
   problem_ = "the servers have not completed and recorded the earlier writes";
   for (int index = 0; DiskSession * session : sessions) {
-    session->freeze_layer(lifetime_.guard(
-        [this, index](std::optional<LayerId> layer) { handle_sealed(index, layer); }));
+    session->freeze_layer(request_.disks(index).size_bytes(),
+                          lifetime_.guard([this, index](std::optional<LayerId> layer) {
+                            handle_sealed(index, layer);
+                          }));
     ++index;
   }
 }

@@ -159,8 +159,9 @@ class DiskSession {
   virtual Result<> check_can_freeze() const = 0;
   /// Sends every write that has no sequence yet to a new layer. `on_sealed` gets the previous layer
   /// once it is final in all groups, or nothing if the session is fenced or raises its counter
-  /// first. It may destroy the session.
-  virtual void freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) = 0;
+  /// first. It may destroy the session. The servers store `size_bytes` as the size of that layer.
+  virtual void freeze_layer(uint64_t size_bytes,
+                            Callback<void(std::optional<LayerId>)> on_sealed) = 0;
   /// Returns true once the group is fenced and serves the sectors that are not in doubt.
   virtual bool is_group_ready(GroupId group) const = 0;
   /// Returns for how long before the fence of the last group no earlier session could write or get

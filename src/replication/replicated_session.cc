@@ -125,13 +125,15 @@ Result<> ReplicatedSession::check_can_freeze() const {
   return {};
 }
 
-void ReplicatedSession::freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) {
+void ReplicatedSession::freeze_layer(uint64_t size_bytes,
+                                     Callback<void(std::optional<LayerId>)> on_sealed) {
   FLOWDISK_CHECK(check_can_freeze().has_value());
   const LayerId layer = replicator_->get_top_layer();
   on_sealed_ = std::move(on_sealed);
   replicator_->raise_top_layer(layer + 1);
   pb::OpenRequest request = create_open_request();
   request.set_top_layer(layer + 1);
+  request.set_frozen_size_bytes(size_bytes);
   sealer_.emplace(pool_, *replicator_, std::move(request),
                   LayerSealer::Callbacks{.on_refused = [this] { lose_disk(); },
                                          .on_sealed = [this, layer] { handle_sealed(layer); }});

@@ -28,7 +28,7 @@ class ReplicatedSession final : public DiskSession {
   bool announce_large_requests() override;
   void handle_predecessor_release() override;
   Result<> check_can_freeze() const override;
-  void freeze_layer(Callback<void(std::optional<LayerId>)> on_sealed) override;
+  void freeze_layer(uint64_t size_bytes, Callback<void(std::optional<LayerId>)> on_sealed) override;
   bool is_group_ready(GroupId group) const override {
     return group < ready_groups_.size() && ready_groups_[group];
   }

@@ -256,8 +256,8 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   /// No hook runs on the source of a migration, so the proof that a host was given the disk's
   /// domain is the domain's random UUID. The other cases show the host no data that it has not had.
   static Result<> authorize_hook(const pb::DiskRecord& disk, const AttachRequest& request) {
-    const bool is_blank =
-        disk.attach_epoch() == 0 && disk.attach_epoch_floor() == 0 && !disk.has_view();
+    const bool is_blank = disk.attach_epoch() == disk.blank_attach_epoch() &&
+                          disk.attach_epoch_floor() == 0 && !disk.has_view();
     const bool is_last_host = disk.host().empty() && disk.previous_host() == request.host &&
                               std::ranges::count(disk.fenced_hosts(), request.host) == 0;
     if (is_blank || is_last_host || disk.host() == request.host ||

@@ -98,6 +98,8 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_id(deleted->id());
   disk.set_attach_epoch(deleted->attach_epoch());
   disk.set_attach_epoch_floor(deleted->attach_epoch_floor());
+  disk.set_blank_attach_epoch(deleted->blank_attach_epoch());
+  disk.set_is_resized(deleted->is_resized());
   disk.set_deletion_count(deleted->deletion_count());
   disk.set_migration_epoch(deleted->migration_epoch());
   disk.set_revocation_sequence(deleted->revocation_sequence());

@@ -99,7 +99,13 @@ Result<> plan_resize(const ApiCall& call, CatalogChange& change) {
   }
   disk.set_size_bytes(size);
   change.require_space();
-  change.put_disk(disk);
+  // The servers keep the size for a metadata restore, in a label that release 0.2.1 cannot read.
+  if (call.state.upgrade.is_finalized()) {
+    disk.set_is_resized(true);
+    change.put_layers(disk);
+  } else {
+    change.put_disk(disk);
+  }
   change.add_event(pb::EventRecord::DISK_CHANGED, call.client.name, disk,
                    fmt::format("resized disk {} from {} to {} bytes", disk.name(),
                                (*stored)->size_bytes(), size));

@@ -29,6 +29,28 @@ Result<pb::DiskRecord> derive_reader(const LeaderState& state, const std::string
   return reader;
 }
 
+/// A restore by release 0.3.0 may have left a reader under the name of other snapshots.
+Result<> check_reader_snapshots(const Catalog& catalog, const pb::DiskRecord& reader) {
+  const std::string name = get_export_name(reader);
+  const std::string base_name = name.substr(0, name.find('@') + 1) + reader.bitmap_name();
+  for (const auto& [snapshot_name, chain] : {std::pair(name, &reader.view().ancestors()),
+                                             std::pair(base_name, &reader.view().change_base())}) {
+    if (chain->empty()) {
+      continue;
+    }
+    const auto resolved = resolve_snapshot(catalog, "snapshot", snapshot_name);
+    FLOWDISK_RETURN_IF_ERROR(resolved);
+    if (decode_snapshot_id(resolved->snapshot->id()) != decode_snapshot_id(chain->Get(0))) {
+      return make_error(ErrorCode::kConflict,
+                        "the attachment of {} on host {} uses an earlier snapshot {} with the id "
+                        "{}; detach it first",
+                        quote_text(name), quote_text(reader.host()), quote_text(snapshot_name),
+                        format_snapshot_id(chain->Get(0)));
+    }
+  }
+  return {};
+}
+
 /// Reads the remaining `fields`. An attachment that exists keeps its export.
 Result<> plan_reader(const ApiCall& call, const std::string& snapshot_name, FieldReader& fields,
                      DiskPlanner& planner, CatalogChange& change) {
@@ -36,6 +58,9 @@ Result<> plan_reader(const ApiCall& call, const std::string& snapshot_name, Fiel
   const std::string since = fields.read_name("since");
   const std::string name = make_reader_name(snapshot_name, host);
   const pb::DiskRecord* stored = call.state.catalog.find_disk(name);
+  if (stored != nullptr) {
+    FLOWDISK_RETURN_IF_ERROR(check_reader_snapshots(call.state.catalog, *stored));
+  }
   if (stored != nullptr && stored->bitmap_name() != since) {
     return make_error(ErrorCode::kConflict,
                       "snapshot {} is attached to host {} with since {}, not {}; detach it first",

@@ -1,15 +1,22 @@
 #include "manager/catalog/catalog_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include "manager/catalog/catalog_keys.h"
 #include "manager/catalog/epoch_renewer.h"
+#include "manager/catalog/free_name.h"
 #include "protocol/cluster_map.pb.h"
 #include "protocol/metadata_keys.h"
 
 namespace flowdisk {
 namespace {
 
+bool holds_name(const pb::DiskRecord& disk) {
+  return !disk.is_retired() && disk.deletion_time_ms() == 0;
+}
+
 std::string make_record_key(const pb::DiskRecord& disk) {
-  if (disk.is_retired() || disk.deletion_time_ms() != 0) {
+  if (!holds_name(disk)) {
     return make_key(disk.is_retired() ? kRetiredDiskPrefix : kDeletedDiskPrefix,
                     format_disk_id(disk.id()));
   }
@@ -24,12 +31,68 @@ uint32_t get_minimum_attach_epoch(const pb::DiskRecord& disk) {
              : disk.minimum_attach_epoch();
 }
 
+bool uses_snapshot(const pb::DiskRecord& reader, const pb::SnapshotRecord& snapshot) {
+  const DiskLayer id = decode_snapshot_id(snapshot.id());
+  const pb::DiskView& view = reader.view();
+  return decode_snapshot_id(view.ancestors(0)) == id ||
+         (!view.change_base().empty() && decode_snapshot_id(view.change_base(0)) == id);
+}
+
 }  // namespace
+
+DiskId CatalogChange::get_name_holder(const std::string& name) const {
+  if (const DiskId* holder = find_value(name_holders_, name)) {
+    return *holder;
+  }
+  const pb::DiskRecord* disk = catalog_.find_disk(name);
+  return disk != nullptr ? disk->id() : 0;
+}
+
+std::string CatalogChange::choose_name(std::string_view prefix, DiskId id) const {
+  return choose_free_name(prefix, id, std::bind_front(&CatalogChange::is_name_free, this));
+}
+
+void CatalogChange::assign_name(const pb::DiskRecord& disk, DiskId next_holder) {
+  if (!holds_name(disk)) {
+    return;
+  }
+  if (const DiskId holder = get_name_holder(disk.name()); holder != 0 && holder != disk.id()) {
+    name_conflict_ = make_error(ErrorCode::kConflict, "the name {} belongs to disk {}, not to {}",
+                                disk.name(), format_disk_id(holder), format_disk_id(disk.id()));
+  }
+  name_holders_[disk.name()] = next_holder;
+}
+
+void CatalogChange::end_readers(const pb::DiskRecord& disk, const pb::SnapshotRecord* snapshot) {
+  if (!holds_name(disk) || is_reader(disk)) {
+    return;
+  }
+  for (const pb::DiskRecord* reader : catalog_.list_readers(disk.name())) {
+    if (snapshot == nullptr || uses_snapshot(*reader, *snapshot)) {
+      purge_disk(*reader);
+    }
+  }
+}
+
+Result<> CatalogChange::check_mutations() const {
+  FLOWDISK_RETURN_IF_ERROR(name_conflict_);
+  for (const Transaction& transaction : transactions_) {
+    std::map<std::string_view, const Mutation*> mutations;
+    for (const Mutation& mutation : transaction.mutations) {
+      const auto [entry, is_first] = mutations.emplace(mutation.key, &mutation);
+      if (!is_first && (mutation.value || entry->second->value)) {
+        return make_error(ErrorCode::kConflict, "one transaction changes the key {} twice",
+                          mutation.key);
+      }
+    }
+  }
+  return {};
+}
 
 std::vector<Mutation>& CatalogChange::get_open_transaction() {
   // The record, its revocation and its space reservation, the deletion of the previous key of each,
-  // and a snapshot or a successor with its space reservation.
-  constexpr size_t kMaxDiskMutations = 8;
+  // and a snapshot or a successor with its revocation and its space reservation.
+  constexpr size_t kMaxDiskMutations = 9;
   if (transactions_.empty() ||
       transactions_.back().mutations.size() + kMaxDiskMutations +
               kEventMutationCount * (transactions_.back().events.size() + 1) >
@@ -49,8 +112,14 @@ void CatalogChange::add_revocation(std::vector<Mutation>& mutations, pb::DiskRec
   revocation.set_migration_epoch(disk.migration_epoch());
   if (is_reader(disk)) {
     *revocation.mutable_read_snapshot() = disk.view().ancestors(0);
-  } else if (disk.has_layers() && !is_deleted) {
-    *revocation.mutable_layers() = disk.layers();
+  } else if (!is_deleted) {
+    if (disk.has_layers()) {
+      *revocation.mutable_layers() = disk.layers();
+    }
+    *revocation.mutable_ancestors() = disk.view().ancestors();
+    if (disk.is_resized() || !disk.view().ancestors().empty()) {
+      revocation.set_size_bytes(disk.size_bytes());
+    }
   }
   const uint64_t sequence = leadership_.allocate_revision();
   mutations.push_back({make_key(kRevocationPrefix, sequence), revocation.SerializeAsString()});
@@ -84,9 +153,21 @@ void CatalogChange::add_space_reservation(std::vector<Mutation>& mutations, pb::
 }
 
 void CatalogChange::add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) {
-  add_space_reservation(mutations, disk);
+  assign_name(disk, disk.id());
+  if (!is_overtaking_) {
+    // A restore must find a clone that no session has opened, and keep its ancestors.
+    if (disk.revocation_sequence() == 0 && !disk.view().ancestors().empty() && !is_reader(disk)) {
+      add_revocation(mutations, disk, get_minimum_attach_epoch(disk), false);
+    }
+    add_space_reservation(mutations, disk);
+  }
   disk.set_revision(revision_);
   mutations.push_back({make_record_key(disk), disk.SerializeAsString()});
+}
+
+void CatalogChange::add_removal(std::vector<Mutation>& mutations, const pb::DiskRecord& disk) {
+  assign_name(disk, 0);
+  mutations.push_back({make_record_key(disk), std::nullopt});
 }
 
 void CatalogChange::put_disk(pb::DiskRecord disk) {
@@ -120,13 +201,17 @@ void CatalogChange::put_snapshot(pb::SnapshotRecord snapshot) {
 }
 
 void CatalogChange::delete_snapshot(const pb::SnapshotRecord& snapshot) {
+  if (const pb::DiskRecord* disk = catalog_.find_lineage_disk(snapshot.lineage())) {
+    end_readers(*disk, &snapshot);
+  }
   get_open_transaction().push_back(
       {make_key(kSnapshotPrefix, format_snapshot_id(snapshot.id())), std::nullopt});
 }
 
 void CatalogChange::rename_disk(pb::DiskRecord disk, const std::string& name) {
+  end_readers(disk);
   std::vector<Mutation>& mutations = get_open_transaction();
-  mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
+  add_removal(mutations, disk);
   disk.set_name(name);
   add_record(mutations, std::move(disk));
 }
@@ -136,7 +221,7 @@ void CatalogChange::delete_disk(pb::DiskRecord disk) {
   disk.set_deletion_count(disk.deletion_count() + 1);
   add_revocation(mutations, disk, disk.attach_epoch() + 1, false);
   add_space_reservation(mutations, disk);
-  mutations.push_back({make_key(kDiskPrefix, disk.name()), std::nullopt});
+  add_removal(mutations, *catalog_.find_disk(disk.id()));
   mutations.push_back(
       {make_key(kDeletedDiskPrefix, format_disk_id(disk.id())), disk.SerializeAsString()});
 }
@@ -157,20 +242,31 @@ void CatalogChange::add_retired_record(std::vector<Mutation>& mutations, pb::Dis
 }
 
 void CatalogChange::purge_disk(pb::DiskRecord disk) {
+  if (is_reader(disk) && get_name_holder(disk.name()) != disk.id()) {
+    // This change has ended it with its disk or its snapshot.
+    return;
+  }
+  end_readers(disk);
   if (!may_have_snapshots(disk) && !is_reader(disk)) {
     drop_disk(std::move(disk));
     return;
   }
   // `LayerCollector` does the rest.
   std::vector<Mutation>& mutations = get_open_transaction();
-  mutations.push_back({make_record_key(disk), std::nullopt});
+  add_removal(mutations, disk);
   add_retired_record(mutations, std::move(disk));
 }
 
 void CatalogChange::replace_disk(pb::DiskRecord disk, pb::DiskRecord successor) {
+  const bool keeps_key = make_record_key(disk) == make_record_key(successor);
+  if (!keeps_key) {
+    end_readers(disk);
+  }
   std::vector<Mutation>& mutations = get_open_transaction();
-  if (make_record_key(disk) != make_record_key(successor)) {
-    mutations.push_back({make_record_key(disk), std::nullopt});
+  if (keeps_key) {
+    assign_name(disk, 0);
+  } else {
+    add_removal(mutations, disk);
   }
   add_retired_record(mutations, std::move(disk));
   add_record(mutations, std::move(successor));
@@ -182,7 +278,7 @@ void CatalogChange::drop_disk(pb::DiskRecord disk) {
   add_revocation(mutations, disk, disk.attach_epoch() + 1, true);
   disk.clear_has_reserved_space();
   add_space_reservation(mutations, disk);
-  mutations.push_back({make_record_key(disk), std::nullopt});
+  add_removal(mutations, disk);
 }
 
 void CatalogChange::remove_reader(const pb::DiskRecord& reader) {
@@ -190,7 +286,7 @@ void CatalogChange::remove_reader(const pb::DiskRecord& reader) {
   if (reader.revocation_sequence() != 0) {
     mutations.push_back({make_key(kRevocationPrefix, reader.revocation_sequence()), std::nullopt});
   }
-  mutations.push_back({make_record_key(reader), std::nullopt});
+  add_removal(mutations, reader);
 }
 
 void CatalogChange::delete_orphan(DiskId id) {
@@ -237,10 +333,10 @@ void CatalogWriter::submit_urgent(const std::string& disk_name, Planner plan,
 }
 
 bool CatalogWriter::can_overtake(const std::string& disk_key) const {
-  // Policies and revocations must commit in the order of their revisions.
+  // A disk's record and its policy must commit in the order of their revisions.
   const auto is_independent = [&](const CatalogChange::Transaction& transaction) {
     return std::ranges::all_of(transaction.mutations, [&](const Mutation& mutation) {
-      return mutation.key.starts_with(kDiskPrefix) && mutation.key != disk_key;
+      return !mutation.key.starts_with(kPolicyPrefix) && mutation.key != disk_key;
     });
   };
   return operations_.empty() ||
@@ -252,6 +348,8 @@ void CatalogWriter::advance_operations() {
     return;
   }
   if (!urgent_operations_.empty() && can_overtake(urgent_operations_.front().disk_key)) {
+    urgent_operations_.front().operation.is_overtaking =
+        !operations_.empty() && !operations_.front().transactions.empty();
     operations_.push_front(std::move(urgent_operations_.front().operation));
     urgent_operations_.pop_front();
   }
@@ -260,10 +358,16 @@ void CatalogWriter::advance_operations() {
   }
   PendingOperation& operation = operations_.front();
   if (operation.plan) {
-    CatalogChange change(leadership_);
+    CatalogChange change(leadership_, catalog_);
+    change.is_overtaking_ = operation.is_overtaking;
     if (Result<> planned = std::exchange(operation.plan, {})(change);
         !planned || change.transactions_.empty()) {
       finish_operation(std::move(planned));
+      return;
+    }
+    if (Result<> valid = change.check_mutations(); !valid) {
+      spdlog::error("refusing a change of the catalog: {}", valid.error().message);
+      finish_operation(std::move(valid));
       return;
     }
     operation.transactions = std::move(change.transactions_);

@@ -12,15 +12,22 @@
 namespace flowdisk {
 
 /// The mutations of one operation. Each disk's are atomic; a large change spans transactions.
+///
+/// It keeps two invariants. The operation fails if it writes or removes a name that another
+/// identifier holds. And a reader ends when its name no longer leads to its snapshots.
 class CatalogChange {
  public:
-  explicit CatalogChange(Leadership& leadership)
-      : leadership_(leadership), revision_(leadership.allocate_revision()) {}
+  CatalogChange(Leadership& leadership, const Catalog& catalog)
+      : leadership_(leadership), catalog_(catalog), revision_(leadership.allocate_revision()) {}
 
   /// The revision of the records that this change writes.
   uint64_t get_revision() const { return revision_; }
+  /// Returns true if no disk has `name` after the mutations so far.
+  bool is_name_free(const std::string& name) const { return get_name_holder(name) == 0; }
+  /// Calls `choose_free_name` with `is_name_free`.
+  std::string choose_name(std::string_view prefix, DiskId id) const;
 
-  /// Also for a deleted or a retired disk.
+  /// Also for a deleted or a retired disk. Tells the servers of a new clone.
   void put_disk(pb::DiskRecord disk);
   /// Also makes the servers refuse every attach epoch below `minimum_attach_epoch`.
   void put_disk_and_revoke(pb::DiskRecord disk, uint32_t minimum_attach_epoch);
@@ -39,7 +46,7 @@ class CatalogChange {
   void drop_disk(pb::DiskRecord disk);
   /// Removes the record of a reader, retired or not, and its revocation.
   void remove_reader(const pb::DiskRecord& reader);
-  /// Also tells the servers of `disk.layers()`.
+  /// Also tells the servers of `disk.layers()`, and of a new size. Ends no attachment.
   void put_layers(pb::DiskRecord disk);
   /// Both in one transaction.
   void put_layers(pb::DiskRecord disk, pb::SnapshotRecord snapshot);
@@ -70,7 +77,18 @@ class CatalogChange {
 
   /// Returns a transaction with room for one disk's mutations and its event.
   std::vector<Mutation>& get_open_transaction();
+  /// Returns 0 for a free name.
+  DiskId get_name_holder(const std::string& name) const;
+  /// Passes the name of `disk` to `next_holder`, which is 0 or `disk`. A deleted or retired disk
+  /// has no name to pass.
+  void assign_name(const pb::DiskRecord& disk, DiskId next_holder);
+  /// Ends the readers of the snapshots of `disk`: all, or those that use `snapshot`.
+  void end_readers(const pb::DiskRecord& disk, const pb::SnapshotRecord* snapshot = nullptr);
+  /// Fails if an invariant is broken, or etcd would refuse a transaction.
+  Result<> check_mutations() const;
   void add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk);
+  /// Removes the record of `disk` from its present key.
+  void add_removal(std::vector<Mutation>& mutations, const pb::DiskRecord& disk);
   /// Replaces the disk's previous space reservation if that has changed, and notes it in `disk`.
   void add_space_reservation(std::vector<Mutation>& mutations, pb::DiskRecord& disk);
   void add_snapshot(std::vector<Mutation>& mutations, pb::SnapshotRecord snapshot);
@@ -81,8 +99,14 @@ class CatalogChange {
                       uint32_t minimum_attach_epoch, bool is_deleted);
 
   Leadership& leadership_;
+  const Catalog& catalog_;
   uint64_t revision_;
   std::deque<Transaction> transactions_;
+  /// The names that this change has written or removed.
+  NameMap<DiskId> name_holders_;
+  Result<> name_conflict_;
+  /// Earlier sequence numbers are still uncommitted, so this change may append to no log.
+  bool is_overtaking_ = false;
   SpaceDemand space_demand_;
   bool requires_space_ = false;
 };
@@ -115,6 +139,7 @@ class CatalogWriter {
     /// Not yet committed.
     std::deque<CatalogChange::Transaction> transactions;
     std::optional<uint64_t> space_hold_id;
+    bool is_overtaking = false;
   };
   struct UrgentOperation {
     std::string disk_key;

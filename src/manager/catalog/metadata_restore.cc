@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "manager/catalog/catalog_keys.h"
+#include "manager/catalog/free_name.h"
 #include "manager/catalog/snapshot_index.h"
 #include "placement/group_reconciler.h"
 #include "placement/holdings.h"
@@ -72,7 +73,9 @@ Result<pb::ClusterMap> select_newest_map(std::string_view stored,
 /// it becomes an orphan, but snapshots need one.
 void restore_deleted_disk(const std::string& value, EntryMap& values) {
   if (pb::DiskRecord disk; disk.ParseFromString(value) && may_have_snapshots(disk)) {
-    disk.set_name("recovered-" + format_disk_id(disk.id()));
+    disk.set_name(choose_free_name("recovered", disk.id(), [&](const std::string& name) {
+      return !values.contains(make_key(kDiskPrefix, name));
+    }));
     disk.clear_deletion_time_ms();
     disk.clear_policy_name();
     disk.clear_is_awaiting_share();
@@ -101,12 +104,16 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
                                                    const std::vector<pb::ClusterMap>& server_maps,
                                                    WallTime now) {
   EntryMap values;
+  std::vector<std::string> deleted_disks;
   for (MetadataEntry& entry : backup) {
     if (entry.key.starts_with(kDeletedDiskPrefix)) {
-      restore_deleted_disk(entry.value, values);
+      deleted_disks.push_back(std::move(entry.value));
     } else if (!entry.key.starts_with(kSpaceReservationPrefix)) {
       values[std::move(entry.key)] = std::move(entry.value);
     }
+  }
+  for (const std::string& value : deleted_disks) {
+    restore_deleted_disk(value, values);
   }
   for (const std::string_view key : {kMapKey, kSecretKey, kLeaderKey}) {
     if (!values.contains(key)) {

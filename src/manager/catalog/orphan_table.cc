@@ -162,7 +162,9 @@ std::map<DiskId, pb::Orphan> OrphanTable::collect_orphans() const {
         pb::Orphan& total = orphans[part.disk()];
         total.set_disk(part.disk());
         merge_attachment(total, part);
-        total.set_end_offset(std::max(total.end_offset(), part.end_offset()));
+        const pb::LayerState* state = find_value(layer_states_, part.disk());
+        total.set_end_offset(std::max(
+            {total.end_offset(), part.end_offset(), state != nullptr ? state->size_bytes() : 0}));
         total.set_stored_bytes(total.stored_bytes() + part.stored_bytes());
       }
     }

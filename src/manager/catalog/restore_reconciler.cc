@@ -331,16 +331,16 @@ void RestoreReconciler::repeat_later_commands(const pb::DiskRecord& stored,
   record_fenced_hosts(reported, disk);
 }
 
-std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
-    const pb::Attachment& attachment) const {
+std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(const pb::Attachment& attachment,
+                                                              const CatalogChange& change) const {
   if (catalog_.is_deleted(attachment.disk()) || attachment.view().is_read_only()) {
     return std::nullopt;
   }
   const bool is_name_free =
-      validate_name("name", attachment.name()) && catalog_.find_disk(attachment.name()) == nullptr;
+      validate_name("name", attachment.name()) && change.is_name_free(attachment.name());
   pb::DiskRecord disk;
   disk.set_id(attachment.disk());
-  disk.set_name(is_name_free ? attachment.name() : fmt::format("recovered-{:016x}", disk.id()));
+  disk.set_name(is_name_free ? attachment.name() : change.choose_name("recovered", disk.id()));
   disk.set_attach_epoch_floor(restore_epoch_);
   disk.set_has_unknown_layers(is_upgrade_finalized(pool_.get_map()));
   if (validate_serial(attachment.serial())) {
@@ -388,13 +388,11 @@ void RestoreReconciler::plan_name_releases(const std::string& host, const pb::In
       continue;
     }
     // The holder may have been recovered under another name, so it must not expire.
-    const std::string new_name = "replaced-" + format_disk_id(holder->id());
-    if (catalog_.find_disk(new_name) == nullptr) {
-      change.rename_disk(*holder, new_name);
-      change.add_event(
-          pb::EventRecord::DISK_CHANGED, manager_name_, *holder,
-          fmt::format("renamed disk {} to {}, because a later disk has its name", name, new_name));
-    }
+    const std::string new_name = change.choose_name("replaced", holder->id());
+    change.rename_disk(*holder, new_name);
+    change.add_event(
+        pb::EventRecord::DISK_CHANGED, manager_name_, *holder,
+        fmt::format("renamed disk {} to {}, because a later disk has its name", name, new_name));
   }
 }
 
@@ -403,7 +401,7 @@ void RestoreReconciler::plan_name_recovery(const std::string& host, const pb::In
   for (const auto& [name, attachment] : list_misnamed_attachments(host, inventory)) {
     pb::DiskRecord disk = *catalog_.find_disk(attachment->disk());
     std::string action;
-    if (catalog_.find_disk(name) == nullptr) {
+    if (change.is_name_free(name)) {
       disk.set_restored_name_revision(attachment->revision());
       change.rename_disk(disk, name);
       action =
@@ -434,7 +432,8 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
       continue;
     }
     const pb::DiskRecord* stored = catalog_.find_disk(id);
-    std::optional<pb::DiskRecord> disk = stored != nullptr ? *stored : recover_disk(attachment);
+    std::optional<pb::DiskRecord> disk =
+        stored != nullptr ? *stored : recover_disk(attachment, change);
     const bool is_outdated = disk && has_outdated_migration(attachment, migration, *disk);
     if (disk &&
         (is_newer(attachment, host, *disk) ||
@@ -505,8 +504,11 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
   }
   for (const DiskId id : catalog_.get_host_disks(host)) {
     pb::DiskRecord disk = *catalog_.find_disk(id);
-    if (has_restored_owner(disk) && disk.standby_host() == host &&
-        disk.restored_standby_host() == host && !written_names.contains(disk.name())) {
+    if (has_restored_owner(disk) && is_reader(disk) && !listed_ids.contains(id)) {
+      // It has no client, and its detachment has left no revocation.
+      change.purge_disk(std::move(disk));
+    } else if (has_restored_owner(disk) && disk.standby_host() == host &&
+               disk.restored_standby_host() == host && !written_names.contains(disk.name())) {
       disk.clear_restored_standby_host();
       if (!listed_ids.contains(id)) {
         disk.clear_standby_host();

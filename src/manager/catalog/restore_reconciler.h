@@ -64,7 +64,8 @@ class RestoreReconciler {
   void repeat_later_commands(const pb::DiskRecord& stored, uint64_t reported_revision,
                              uint64_t revision, pb::DiskRecord& disk) const;
   /// Returns the record of a disk that was created after the backup, or nothing.
-  std::optional<pb::DiskRecord> recover_disk(const pb::Attachment& attachment) const;
+  std::optional<pb::DiskRecord> recover_disk(const pb::Attachment& attachment,
+                                             const CatalogChange& change) const;
 
   const Catalog& catalog_;
   CatalogWriter& writer_;

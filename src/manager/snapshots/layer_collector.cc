@@ -58,8 +58,12 @@ void LayerCollector::start_batch() {
         plan_batch(change);
         return {};
       },
-      [this](const Result<>&) {
+      [this](const Result<>& result) {
         is_planning_ = false;
+        if (!result) {
+          deferred_disks_.merge(batch_disks_);
+        }
+        batch_disks_.clear();
         batch_timer_.start_soon();
         if (!deferred_disks_.empty()) {
           retry_timer_.start_no_later_than(state_.loop.now() + kRetryInterval);
@@ -76,6 +80,7 @@ void LayerCollector::plan_batch(CatalogChange& change) {
   Batch batch{change, state_.orphans.list_orphan_ancestors()};
   for (size_t count = 0; count < kMaxBatchDiskCount && !changed_disks.empty(); ++count) {
     const DiskId id = changed_disks.extract(changed_disks.begin()).value();
+    batch_disks_.insert(id);
     remove_retired_readers(id, change);
     if (const pb::DiskRecord* disk = state_.catalog.find_any_disk(id)) {
       plan_disk(*disk, batch);

@@ -24,7 +24,10 @@ class LayerCollector {
 
   LeaderState& state_;
   bool is_planning_ = false;
-  /// The disks that wait for the servers' scans, or of which an orphan uses a layer.
+  /// Of the change in progress.
+  DiskIdSet batch_disks_;
+  /// The disks that wait for the servers' scans, of which an orphan uses a layer, or whose change
+  /// was refused.
   DiskIdSet deferred_disks_;
   Timer batch_timer_;
   Timer retry_timer_;

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "manager/catalog/catalog_keys.h"
 #include "manager/leader_state.h"
 #include "manager/snapshots/clones.h"
 #include "protocol/layer_table.h"
@@ -16,6 +15,7 @@ std::optional<pb::SnapshotRecord> reconcile_snapshots(const LeaderState& state,
                                                       const pb::DiskRecord& disk,
                                                       const pb::LayerTable& table,
                                                       CatalogChange& change) {
+  const pb::LayerState reported = state.orphans.get_layer_state(disk.id());
   std::optional<pb::SnapshotRecord> newest;
   for (const auto* snapshot : state.catalog.get_snapshots().list_snapshots(get_lineage(disk))) {
     const auto [id, layer] = decode_snapshot_id(snapshot->id());
@@ -30,6 +30,8 @@ std::optional<pb::SnapshotRecord> reconcile_snapshots(const LeaderState& state,
     if (!is_released(table, layer)) {
       newest = make_snapshot(disk, layer);
       newest->set_name("recovered-" + format_snapshot_id(newest->id()));
+      newest->set_size_bytes(find_frozen_size(reported, layer)
+                                 .value_or(std::max(disk.size_bytes(), reported.size_bytes())));
       change.put_snapshot(*newest);
     }
   }
@@ -42,6 +44,7 @@ void recover_layers(const LeaderState& state, const pb::DiskRecord& disk, Catalo
   const pb::LayerState reported = state.orphans.get_layer_state(disk.id());
   pb::DiskRecord updated = disk;
   updated.clear_has_unknown_layers();
+  updated.set_size_bytes(std::max(disk.size_bytes(), reported.size_bytes()));
   pb::LayerTable table = disk.layers();
   merge_layer_table(table, reported.table());
   table.set_sealed_layer(std::max(table.sealed_layer(), reported.sealed_layer()));
@@ -61,7 +64,13 @@ void recover_layers(const LeaderState& state, const pb::DiskRecord& disk, Catalo
     pb::DiskRecord successor =
         derive_successor(state.catalog, disk, *newest, state.loop.generate_random() | 1);
     successor.clear_has_reserved_space();
-    successor.set_name("recovered-" + format_disk_id(disk.id()));
+    successor.set_name(change.choose_name("recovered", disk.id()));
+    // An earlier restore may have given that name to another disk. Its host takes the name back,
+    // and no hook may start its VM on this disk.
+    successor.set_attach_epoch_floor(state.reconciler.get_restore_epoch());
+    successor.set_restored_name_revision(1);
+    successor.clear_previous_host();
+    successor.clear_libvirt_domain_uuid();
     spdlog::warn("disk {} was rolled back after the backup; disk {} has its snapshots", disk.name(),
                  successor.name());
     change.replace_disk(std::move(updated), std::move(successor));

@@ -17,11 +17,6 @@ constexpr size_t kMaxSealerDiskCount = 64;
 constexpr size_t kMaxSealerRequestCount = 2;
 constexpr size_t kMaxProblemBytes = 256;
 
-bool may_have_had_session(const pb::DiskRecord& disk) {
-  return !disk.host().empty() || disk.sealed_attach_epoch() != disk.attach_epoch() ||
-         has_restored_owner(disk);
-}
-
 bool has_sealer_epoch(const pb::DiskRecord& disk) {
   return has_open_sealer_epoch(disk) && !has_restored_owner(disk);
 }
@@ -32,8 +27,10 @@ struct SnapshotCreator::Entry {
   SnapshotName name;
   DiskId disk = 0;
   bool is_requested = false;
-  /// Set once it is frozen. A disk that has had no session since its last snapshot needs none.
+  /// Set once it is frozen.
   std::optional<uint32_t> layer;
+  /// Of the latest request. The servers store it with the layer.
+  uint64_t size_bytes = 0;
   /// Of the latest request, if that went to a server. Otherwise 0.
   uint32_t sealer_attach_epoch = 0;
 };
@@ -189,7 +186,7 @@ Result<> SnapshotCreator::freeze_layers(Creation& creation) {
     }
     if (!disk->host().empty()) {
       entries_by_host[disk->host()].push_back(&entry);
-    } else if (may_have_had_session(*disk)) {
+    } else {
       detached_entries.push_back(&entry);
       needs_epochs |= !has_sealer_epoch(*disk);
     }
@@ -242,7 +239,9 @@ void SnapshotCreator::send_request(Creation& creation, Identity peer, std::span<
     const pb::DiskRecord& disk = *state_.catalog.find_disk(entry->disk);
     entry->is_requested = true;
     entry->sealer_attach_epoch = peer.role == Role::kServer ? disk.attach_epoch() : 0;
-    *request.add_disks() = state_.feed.describe_session(disk, peer.name);
+    entry->size_bytes = disk.size_bytes();
+    pb::Attachment& session = *request.add_disks() = state_.feed.describe_session(disk, peer.name);
+    session.set_size_bytes(disk.size_bytes());
     if (peer.role == Role::kServer) {
       state_.released_writes.send_batches(disk, peer, /*repeats_sent=*/true);
     }
@@ -315,12 +314,16 @@ Result<> SnapshotCreator::plan_sealer_epochs(const Creation& creation,
   FLOWDISK_RETURN_IF_ERROR(check_creation(creation));
   for (const Entry& entry : creation.entries) {
     pb::DiskRecord disk = *state_.catalog.find_disk(entry.disk);
-    if (entry.layer || !disk.host().empty() || !may_have_had_session(disk) ||
-        has_sealer_epoch(disk)) {
+    if (entry.layer || !disk.host().empty() || has_sealer_epoch(disk)) {
       continue;
     }
     FLOWDISK_RETURN_IF_ERROR(check_restored_attachment(state_, disk));
+    const bool is_blank =
+        disk.blank_attach_epoch() == disk.attach_epoch() && disk.attach_epoch_floor() == 0;
     advance_attach_epoch(disk);
+    if (is_blank) {
+      disk.set_blank_attach_epoch(disk.attach_epoch());
+    }
     disk.set_sealer_attach_epoch(disk.attach_epoch());
     change.put_disk(std::move(disk));
   }
@@ -330,20 +333,25 @@ Result<> SnapshotCreator::plan_sealer_epochs(const Creation& creation,
 Result<> SnapshotCreator::plan_snapshots(Creation& creation, CatalogChange& change) const {
   FLOWDISK_RETURN_IF_ERROR(check_creation(creation));
   if (std::ranges::any_of(creation.entries, [&](const Entry& entry) {
-        return !entry.layer && may_have_had_session(*state_.catalog.find_disk(entry.disk));
+        return entry.size_bytes != state_.catalog.find_disk(entry.disk)->size_bytes();
       })) {
-    // A disk was attached while this change waited for its turn.
+    // The frozen layer may have data beyond the size that the servers have stored with it. All
+    // disks are frozen again, because those of one host share an instant.
+    for (Entry& entry : creation.entries) {
+      entry.layer.reset();
+    }
+    creation.instant_count = 0;
     return {};
   }
   for (const Entry& entry : creation.entries) {
     pb::DiskRecord disk = *state_.catalog.find_disk(entry.disk);
-    const uint32_t layer = entry.layer.value_or(disk.layers().sealed_layer());
+    const uint32_t layer = entry.layer.value_or(kMaxLayer);
     if (layer < disk.layers().sealed_layer() || layer >= kMaxLayer) {
       return make_error(ErrorCode::kIo, "disk {} was frozen at layer {}, expected {} to {}",
                         quote_text(disk.name()), layer, disk.layers().sealed_layer(),
                         kMaxLayer - 1);
     }
-    if (entry.layer && entry.sealer_attach_epoch != 0) {
+    if (entry.sealer_attach_epoch != 0) {
       disk.set_sealed_attach_epoch(entry.sealer_attach_epoch);
     }
     disk.mutable_layers()->set_sealed_layer(layer + 1);

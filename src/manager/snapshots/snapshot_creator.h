@@ -1,5 +1,6 @@
 // Takes snapshots. The session that writes a disk freezes its layer first, and one change of the
 // catalog then names that layer. A failure in between leaves only a layer that nothing uses.
+// Even an unused disk gets a session, so that no metadata restore loses a seal or its size.
 #pragma once
 
 #include <list>

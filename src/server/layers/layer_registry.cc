@@ -8,6 +8,9 @@
 namespace flowdisk {
 namespace {
 
+/// Below every session, because attach epochs start at 1.
+constexpr Session kInitialFence{.attach_epoch = 0, .counter = 1};
+
 bool has_equal_releases(const pb::LayerTable& first, const pb::LayerTable& second) {
   const auto get_bounds = [](const pb::LayerInterval& interval) {
     return std::pair(interval.first(), interval.last());
@@ -103,8 +106,12 @@ void LayerRegistry::raise_top_layer(DiskId disk, LayerId layer) {
 }
 
 void LayerRegistry::save_state(DiskId disk) {
-  if (!unsaved_disks_.contains(disk) || store_.get_fence(disk) == Session{}) {
+  if (!unsaved_disks_.contains(disk)) {
     return;
+  }
+  if (store_.get_fence(disk) == Session{}) {
+    // A label needs a fence, by which other servers copy it and a scan finds its disk.
+    store_.raise_fence(disk, kInitialFence);
   }
   unsaved_disks_.erase(disk);
   truncated_disks_.erase(disk);

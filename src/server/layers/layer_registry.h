@@ -43,12 +43,12 @@ class LayerRegistry {
   /// Consecutive calls take turns among their disks.
   std::vector<DiskLayer> take_unsealed_layers(size_t max_count);
 
-  /// Also saves the state, if the disk has a fence.
+  /// Also saves the state.
   void merge_state(DiskId disk, const pb::LayerState& state);
   /// Leaves the store unchanged until `save_states`.
   void merge_unsaved_state(DiskId disk, const pb::LayerState& state);
   void raise_top_layer(DiskId disk, LayerId layer);
-  /// Saves a state that has waited for the disk's first fence.
+  /// Saves the state if it has changed. A disk without a fence gets one that refuses no session.
   void save_state(DiskId disk);
   /// Saves as far as the log has room. Returns true if the store has every state in full.
   bool save_states();

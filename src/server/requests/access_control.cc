@@ -74,6 +74,13 @@ void AccessControl::merge_layers(const pb::OpenRequest& request) {
   pb::LayerState state;
   state.set_top_layer(request.top_layer());
   state.set_sealed_layer(request.sealed_layer());
+  // No session changes the size of a layer that is sealed.
+  if (request.frozen_size_bytes() > 0 &&
+      request.top_layer() > get_layers().get_state(request.disk()).sealed_layer()) {
+    pb::FrozenSize& size = *state.add_frozen_sizes();
+    size.set_last_layer(request.top_layer() - 1);
+    size.set_size_bytes(request.frozen_size_bytes());
+  }
   *state.mutable_ancestors() = request.view().ancestors();
   get_layers().merge_state(request.disk(), state);
 }

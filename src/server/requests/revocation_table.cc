@@ -32,11 +32,15 @@ void RevocationTable::add_revocation(const pb::Revocation& revocation) {
   unsaved_entries_[disk] = entry;
   if (is_purged(disk)) {
     history_.get_layers().drop_disk(disk);
-  } else if (revocation.has_layers()) {
-    pb::LayerState state;
-    *state.mutable_table() = revocation.layers();
-    history_.get_layers().merge_unsaved_state(disk, state);
+    return;
   }
+  pb::LayerState state;
+  if (revocation.has_layers()) {
+    *state.mutable_table() = revocation.layers();
+  }
+  *state.mutable_ancestors() = revocation.ancestors();
+  state.set_size_bytes(revocation.size_bytes());
+  history_.get_layers().merge_unsaved_state(disk, state);
 }
 
 void RevocationTable::add_revoked_reader(const pb::Revocation& revocation) {

@@ -1,7 +1,5 @@
 #include "server/space/orphan_scanner.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <limits>
 
 #include "placement/striping.h"
@@ -16,7 +14,8 @@ constexpr size_t kSliceExtentCount = 1024;
 constexpr Duration kSliceInterval = 1ms;
 /// Keeps the report within one frame.
 constexpr size_t kMaxOrphanCount = 250'000;
-constexpr size_t kMaxStateReportBytes = 4 * kMiB;
+/// The manager closes a connection on which no frame completes within `kControlSilenceTimeout`.
+constexpr size_t kMaxStateReportBytes = 256 * kKiB;
 
 void add_deletion(const RevocationTable& revocations, DiskId disk, pb::AccessReport& report) {
   if (revocations.is_purged(disk) || revocations.get_deletion_count(disk) > 0) {
@@ -49,8 +48,7 @@ void add_access(const ServerContext& context, DiskId disk, pb::AccessReport& rep
 }  // namespace
 
 void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
-  const absl::flat_hash_set<DiskId> known_disks(request.known_disks().begin(),
-                                                request.known_disks().end());
+  known_disks_ = {request.known_disks().begin(), request.known_disks().end()};
   pb::ControlMessage message;
   pb::AccessReport& access_report = *message.mutable_access_report();
   report_.Clear();
@@ -79,7 +77,7 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
   orphans_.clear();
   // A disk has no extent without a fence.
   context_.store.visit_fences([&](DiskId disk, Session fence) {
-    if (!known_disks.contains(disk)) {
+    if (!known_disks_.contains(disk)) {
       pb::Orphan& orphan = orphans_[disk];
       orphan.set_disk(disk);
       orphan.set_attach_epoch(fence.attach_epoch);
@@ -94,7 +92,7 @@ void OrphanScanner::start_scan(const pb::OrphanRequest& request) {
     add_access(context_, disk, access_report);
   }
   access_report.mutable_revocations()->MergeFrom(report_.revocations());
-  manager_.send(message);
+  manager_.send_bulk(message);
   group_ = 0;
   cursor_ = {};
   lifetime_.emplace();
@@ -171,30 +169,36 @@ void OrphanScanner::send_layer_states() {
     pb::DiskLayerState& entry = *message.mutable_orphan_report()->add_layer_states();
     entry.set_disk(disk);
     *entry.mutable_state() = layers.get_state(disk);
-    *entry.mutable_state()->mutable_ancestors() = layers.create_view(disk).ancestors();
+    entry.mutable_state()->clear_ancestors();
+    if (!known_disks_.contains(disk)) {
+      *entry.mutable_state()->mutable_ancestors() = layers.create_view(disk).ancestors();
+    }
     byte_count += entry.ByteSizeLong();
     if (byte_count > kMaxStateReportBytes) {
-      manager_.send(std::exchange(message, {}));
+      manager_.send_bulk(std::exchange(message, {}));
       byte_count = 0;
     }
   }
   if (byte_count > 0) {
-    manager_.send(message);
+    manager_.send_bulk(message);
   }
 }
 
+/// The manager takes the last message as proof of the others. All are queued in one task and none
+/// is dropped, so a connection delivers either all of them or not the last.
 void OrphanScanner::send_report() {
   send_layer_states();
+  known_disks_.clear();
   pb::ControlMessage message;
   pb::OrphanReport& report = *message.mutable_orphan_report() = std::move(report_);
   for (auto& [disk, orphan] : std::exchange(orphans_, {})) {
-    // A clone without data of its own still uses its ancestors.
-    if (orphan.end_offset() > 0 ||
-        !context_.access.get_layers().get_state(disk).ancestors().empty()) {
+    // A disk without data of its own may still use its ancestors, or have snapshots.
+    const pb::LayerState& state = context_.access.get_layers().get_state(disk);
+    if (orphan.end_offset() > 0 || !state.ancestors().empty() || state.sealed_layer() > 0) {
       *report.add_orphans() = std::move(orphan);
     }
   }
-  manager_.send(message);
+  manager_.send_bulk(message);
 }
 
 }  // namespace flowdisk

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "protocol/manager_link.h"
 #include "server/server_context.h"
@@ -32,6 +33,7 @@ class OrphanScanner {
   ManagerLink& manager_;
   /// Gets its orphans when the scan ends.
   pb::OrphanReport report_;
+  absl::flat_hash_set<DiskId> known_disks_;
   absl::btree_map<DiskId, pb::Orphan> orphans_;
   GroupId group_ = 0;
   /// Layered.

@@ -28,8 +28,12 @@ void encode_layers(const pb::LayerState& state, bool has_room, pb::LayerState& m
   if (!state.ancestors().empty()) {
     *message.add_ancestors() = state.ancestors(0);
   }
+  message.set_size_bytes(state.size_bytes());
   if (has_room && state.has_table()) {
     *message.mutable_table() = state.table();
+  }
+  if (has_room) {
+    *message.mutable_frozen_sizes() = state.frozen_sizes();
   }
 }
 

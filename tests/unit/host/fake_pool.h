@@ -60,7 +60,8 @@ class FakeSession final : public DiskSession {
   Result<> check_can_freeze() const override {
     return make_error(ErrorCode::kUnavailable, "has no layers");
   }
-  void freeze_layer(Callback<void(std::optional<LayerId>)> /*on_sealed*/) override {}
+  void freeze_layer(uint64_t /*size_bytes*/,
+                    Callback<void(std::optional<LayerId>)> /*on_sealed*/) override {}
   uint32_t get_outstanding_units(ServerId /*server*/) const override { return 0; }
 
  private:

@@ -126,7 +126,9 @@ void merge_layer_state(pb::LayerState& target, const pb::LayerState& source) {
                                    target.table().sealed_layer()));
   target.set_top_layer(
       std::max(raise_layer(target.top_layer(), source.top_layer()), target.sealed_layer()));
-  if (target.ancestors().empty() && source.ancestors_size() <= kMaxAncestorCount) {
+  // Either may have only the nearest ancestors.
+  if (source.ancestors_size() > target.ancestors_size() &&
+      source.ancestors_size() <= kMaxAncestorCount) {
     *target.mutable_ancestors() = source.ancestors();
   }
   merge_sizes(target, source);

@@ -548,12 +548,11 @@ class SavedLayerState : public testing::Test {
   RevocationTable table{store, history};
 };
 
-TEST_F(SavedLayerState, SequenceWaitsForTheLabelOfADiskWithoutAFence) {
+TEST_F(SavedLayerState, SequenceCoversTheLabelOfADiskWithoutASession) {
   release_first_layer();
-  EXPECT_FALSE(save_revocations());
-  history.raise_fence(kDisk, {.attach_epoch = 1});
   EXPECT_TRUE(save_revocations());
   EXPECT_TRUE(is_released(LayerRegistry(store).get_table(kDisk), 0));
+  EXPECT_LT(store.get_fence(kDisk), Session{.attach_epoch = 1});
 }
 
 TEST_F(SavedLayerState, OversizedLabelKeepsTheTopLayerAndHoldsTheSequenceBack) {

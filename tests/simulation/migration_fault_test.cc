@@ -534,6 +534,23 @@ TEST(MigrationUnderLoad, TransferOvertakesABulkCreation) {
   EXPECT_EQ(cluster.call_api("GET", "/v1/disks/bulk-1999").status, 200);
 }
 
+// Each clone has a revocation, as each snapshot does.
+TEST(MigrationUnderLoad, TransferOvertakesRevocations) {
+  SimCluster cluster({.metadata = {.latency = {20ms, 21ms}}});
+  SimDisk& disk = cluster.add_disk({.name = "vm"});
+  call_api_checked(cluster, "POST", "/v1/snapshots", {{"snapshots", {"vm@a"}}});
+  DiskClient& destination = disk.connect_client("host-1", start_migration(cluster, "vm", 1));
+  nlohmann::json clones;
+  for (int index = 0; index < 2000; ++index) {
+    clones.push_back({{"name", fmt::format("clone-{}", index)}, {"from", "vm@a"}});
+  }
+  cluster.call_api("POST", "/v1/bulk/create", {{"disks", clones}}, 100ms);
+  EXPECT_TRUE(destination.execute_request(RequestType::kWrite, kSector));
+  EXPECT_EQ(cluster.call_api("GET", "/v1/disks/clone-1999").status, 404);
+  EXPECT_TRUE(cluster.wait_until(
+      [&] { return cluster.call_api("GET", "/v1/disks/clone-1999").status == 200; }));
+}
+
 TEST_F(MigrationFault, AttachmentNeverReturnsTheSocketOfAnEndedExport) {
   attach_both_hosts();
   cluster.get_host(1).state_file.save_latency = {300ms, 301ms};

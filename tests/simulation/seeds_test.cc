@@ -38,6 +38,10 @@ TEST(SlowSnapshotSeeds, Pass) {
 
 TEST(Seeds, PassWithSnapshots) { expect_seeds_pass(kSnapshotSeedOffset, 5); }
 
+TEST(Seeds, PassWithRestores) { expect_seeds_pass(kFirstRestoreSeed, 10); }
+
+TEST(SlowRestoreSeeds, Pass) { expect_seeds_pass(kFirstRestoreSeed + 10, 2 * kSeedsPerTest); }
+
 TEST(Seeds, PassWithLeaves) { expect_seeds_pass(kLeaveSeedOffset + kSeedsPerTest, 5); }
 
 TEST(Seeds, PassInTheSecondFormat) { expect_seeds_pass(kFirstIndexSeed, 8); }

@@ -12,67 +12,13 @@ std::string get_path(const std::string& name) {
 }  // namespace
 
 CharacterClient::CharacterClient(SimCluster& cluster, const std::string& socket_path)
-    : cluster_(cluster),
-      connection_(cluster.get_client_environment().network.connect_unix(socket_path), "", *this) {
-  EXPECT_TRUE(cluster.get_simulation().run_until([&] { return connection_.is_negotiated(); }, 10s));
-}
-
-void CharacterClient::start_read(size_t index, Task on_done) {
-  on_reply_ = std::move(on_done);
-  connection_.send_request(nbd::Command::kRead, 0, {index * kCharacterBytes, kCharacterBytes}, {},
-                           0);
-}
-
-void CharacterClient::start_write(size_t index, char character, Task on_done) {
-  Buffer data = Buffer::allocate(kCharacterBytes);
-  std::fill_n(data.data(), data.size(), static_cast<std::byte>(character));
-  on_reply_ = std::move(on_done);
-  connection_.send_request(nbd::Command::kWrite, 0, {index * kCharacterBytes, kCharacterBytes},
-                           std::move(data), 0);
+    : BlockClient(cluster, socket_path) {
+  EXPECT_TRUE(is_connected());
 }
 
 void CharacterClient::write_text(std::string_view text) {
   for (size_t index = 0; index < text.size(); ++index) {
-    if (text[index] != '.') {
-      start_write(index, text[index], nullptr);
-      EXPECT_TRUE(wait_for_reply() && reply_ != '!') << text;
-    }
-  }
-}
-
-std::string CharacterClient::read_text() {
-  std::string text;
-  for (size_t index = 0; index < kCharacterCount; ++index) {
-    read_block(index);
-    text += reply_.value_or('!');
-  }
-  return text;
-}
-
-std::string CharacterClient::read_block(size_t index) {
-  data_.clear();
-  start_read(index, nullptr);
-  wait_for_reply();
-  return data_;
-}
-
-bool CharacterClient::wait_for_reply() {
-  reply_.reset();
-  return cluster_.get_simulation().run_until([&] { return reply_.has_value(); }, 20s);
-}
-
-void CharacterClient::handle_reply(uint64_t /*cookie*/, uint32_t error_number, ByteSpan data) {
-  const std::byte first = data.empty() ? std::byte{} : data.front();
-  data_.assign(reinterpret_cast<const char*>(data.data()), data.size());
-  if (error_number != 0) {
-    reply_ = '!';
-  } else if (std::ranges::count(data, first) != std::ssize(data)) {
-    reply_ = '?';
-  } else {
-    reply_ = first == std::byte{} ? '.' : static_cast<char>(first);
-  }
-  if (on_reply_) {
-    std::exchange(on_reply_, nullptr)();
+    EXPECT_TRUE(text[index] == '.' || write_block(index, text[index])) << text;
   }
 }
 

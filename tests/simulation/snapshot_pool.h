@@ -1,39 +1,20 @@
 // A cluster for the tests of the snapshot catalog. Its disks hold one character in each block.
 #pragma once
 
+#include "sim/cluster/block_client.h"
 #include "simulation/host_support.h"
 
 namespace flowdisk::sim {
 
-inline constexpr uint64_t kCharacterBytes = 64 * kKiB;
 inline constexpr size_t kCharacterCount = 4;
 
-/// Its requests run the simulation until their replies.
-class CharacterClient final : private NbdConnection::Observer {
+class CharacterClient final : public BlockClient {
  public:
   CharacterClient(SimCluster& cluster, const std::string& socket_path);
 
   /// Skips the blocks for which `text` has '.'.
   void write_text(std::string_view text);
-  /// A block of zeros reads as '.', an error as '!' and mixed contents as '?'.
-  std::string read_text();
-  /// Returns an empty string after an error or a timeout.
-  std::string read_block(size_t index);
-  /// These two return at once, and run `on_done` after the reply.
-  void start_read(size_t index, Task on_done);
-  void start_write(size_t index, char character, Task on_done);
-
- private:
-  void handle_negotiated() override {}
-  void handle_reply(uint64_t cookie, uint32_t error_number, ByteSpan data) override;
-  void handle_disconnected() override {}
-  bool wait_for_reply();
-
-  SimCluster& cluster_;
-  NbdConnection connection_;
-  std::optional<char> reply_;
-  std::string data_;
-  Task on_reply_;
+  std::string read_text() { return read_characters(kCharacterCount); }
 };
 
 class SnapshotPool : public SimCluster {

@@ -247,7 +247,8 @@ void CatalogChange::purge_disk(pb::DiskRecord disk) {
     return;
   }
   end_readers(disk);
-  if (!may_have_snapshots(disk) && !is_reader(disk)) {
+  if (!may_have_snapshots(disk) && !is_reader(disk) &&
+      catalog_.get_snapshots().list_used_layers(disk.id()).empty()) {
     drop_disk(std::move(disk));
     return;
   }

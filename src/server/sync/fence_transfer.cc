@@ -21,12 +21,17 @@ using KnownSessions = std::array<Session, 3>;
 
 size_t compute_bucket(DiskId disk, size_t bucket_count) { return mix_bits(disk) % bucket_count; }
 
-/// The state of the nearest ancestor has the others.
-void encode_layers(const pb::LayerState& state, bool has_room, pb::LayerState& message) {
+void encode_layers(const LayerRegistry& layers, DiskId disk, bool has_room,
+                   pb::LayerState& message) {
+  const pb::LayerState& state = layers.get_state(disk);
   message.set_top_layer(state.top_layer());
   message.set_sealed_layer(state.sealed_layer());
-  if (!state.ancestors().empty()) {
-    *message.add_ancestors() = state.ancestors(0);
+  for (const pb::SnapshotId& ancestor : state.ancestors()) {
+    *message.add_ancestors() = ancestor;
+    // That state continues the chain. Release 0.3.0 gave none to a clone without a session.
+    if (!has_room || !layers.get_state(ancestor.disk()).ancestors().empty()) {
+      break;
+    }
   }
   message.set_size_bytes(state.size_bytes());
   if (has_room && state.has_table()) {
@@ -47,7 +52,7 @@ std::vector<uint64_t> compute_digests(const FenceSnapshot& fences, const LayerRe
     if (const pb::LayerState& state = layers.get_state(disk);
         &state != &pb::LayerState::default_instance()) {
       pb::LayerState message;
-      encode_layers(state, /*has_room=*/true, message);
+      encode_layers(layers, disk, /*has_room=*/true, message);
       for (const char byte : message.SerializeAsString()) {
         hash = mix_bits(hash ^ static_cast<uint8_t>(byte));
       }
@@ -165,8 +170,9 @@ void encode_fences(const SessionHistory& history, const pb::FenceRequest& reques
     encode_recent_sessions(recent, fence);
     if (const pb::LayerState& state = history.get_layers().get_state(disk);
         state.ByteSizeLong() > 0) {
-      table_bytes += state.table().ByteSizeLong();
-      encode_layers(state, table_bytes <= kMaxLayerTableBytes, *fence.mutable_layers());
+      encode_layers(history.get_layers(), disk, table_bytes <= kMaxLayerTableBytes,
+                    *fence.mutable_layers());
+      table_bytes += fence.layers().ByteSizeLong();
     }
   }
 }

@@ -52,6 +52,49 @@ TEST(LayerTable, AnOlderOrInvalidStateChangesNothing) {
   EXPECT_EQ(state.SerializeAsString(), expected);
 }
 
+TEST(LayerTable, LongerChainOfAncestorsWins) {
+  pb::LayerState nearest;
+  nearest.add_ancestors()->set_disk(2);
+  pb::LayerState whole = nearest;
+  whole.add_ancestors()->set_disk(1);
+  pb::LayerState state = nearest;
+  merge_layer_state(state, whole);
+  merge_layer_state(state, nearest);
+  EXPECT_EQ(state.ancestors_size(), 2);
+}
+
+void merge_frozen_size(pb::LayerState& state, uint32_t layer, uint64_t size_bytes) {
+  pb::LayerState source;
+  pb::FrozenSize& entry = *source.add_frozen_sizes();
+  entry.set_last_layer(layer);
+  entry.set_size_bytes(size_bytes);
+  merge_layer_state(state, source);
+}
+
+TEST(LayerTable, FrozenSizesHaveOneEntryForEachSize) {
+  pb::LayerState state;
+  for (const auto [layer, size_mib] :
+       {std::pair(5U, 3U), std::pair(1U, 1U), std::pair(0U, 1U), std::pair(3U, 3U)}) {
+    merge_frozen_size(state, layer, size_mib * kMiB);
+  }
+  merge_frozen_size(state, 6, kMaxDiskBytes + kSectorBytes);
+  EXPECT_EQ(state.frozen_sizes_size(), 2);
+  EXPECT_EQ(state.size_bytes(), 3 * kMiB);
+  EXPECT_EQ(find_frozen_size(state, 0), kMiB);
+  EXPECT_EQ(find_frozen_size(state, 1), kMiB);
+  EXPECT_EQ(find_frozen_size(state, 2), 3 * kMiB);
+  EXPECT_EQ(find_frozen_size(state, 6), std::nullopt);
+}
+
+TEST(LayerTable, FrozenSizesAreBoundedAndTruncateNoSnapshot) {
+  pb::LayerState state;
+  for (uint32_t layer = 0; layer < 1100; ++layer) {
+    merge_frozen_size(state, layer, (layer + 1) * kMiB);
+  }
+  EXPECT_EQ(state.frozen_sizes_size(), 1024);
+  EXPECT_GE(find_frozen_size(state, 10), 11 * kMiB);
+}
+
 TEST(LayerTable, RevokedReaderEndsWithTheReleaseOfItsLayer) {
   pb::LayerState state;
   for (const auto [id, layer, epoch] :

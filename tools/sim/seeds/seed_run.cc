@@ -17,6 +17,7 @@
 #include "sim/cluster/slow_index_store.h"
 #include "sim/cluster/stored_data.h"
 #include "sim/seeds/fault_injector.h"
+#include "sim/seeds/restore_run.h"
 #include "sim/seeds/snapshot_operator.h"
 
 namespace flowdisk::sim {
@@ -528,6 +529,11 @@ class SeedRun {
 
 }  // namespace
 
-SeedResult run_seed(uint64_t seed) { return SeedRun(seed).execute(); }
+SeedResult run_seed(uint64_t seed) {
+  if (seed >= kFirstRestoreSeed && seed < kFirstRestoreSeed + kRestoreSeedCount) {
+    return run_restore_seed(seed);
+  }
+  return SeedRun(seed).execute();
+}
 
 }  // namespace flowdisk::sim

@@ -35,6 +35,10 @@ inline constexpr uint64_t kSnapshotSeedOffset = 500'000'000;
 inline constexpr uint64_t kReservedSpaceSeedPeriod = 100'000'000;
 inline constexpr uint64_t kReservedSpaceSeedOffset = 90'000'000;
 
+/// These seeds run `run_restore_seed` instead.
+inline constexpr uint64_t kFirstRestoreSeed = 9'000'000'000;
+inline constexpr uint64_t kRestoreSeedCount = 1'000'000'000;
+
 struct SeedResult {
   /// Empty if the run passed.
   std::vector<std::string> violations;

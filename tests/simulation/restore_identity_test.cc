@@ -1,0 +1,227 @@
+// A metadata restore keeps the identifier, the size and the contents of each disk and snapshot.
+#include "sim/cluster/metadata_backup.h"
+#include "simulation/snapshot_pool.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using Json = nlohmann::json;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::StartsWith;
+
+/// The backup has "vm" with the snapshot "a", and "blank", which was never attached.
+class RestoreIdentity : public testing::Test {
+ protected:
+  RestoreIdentity() {
+    pool.create_disk("vm", "aaaa");
+    pool.take_snapshot("vm@a");
+    pool.send_request("POST", "disks", {{"name", "blank"}, {"size_bytes", kMiB}});
+    backup = read_metadata(pool);
+  }
+
+  /// The servers restart too. `delay` lets them poll the revocations first.
+  void restore_backup(Duration delay = 2s) {
+    pool.run_for(delay);
+    const pb::ClusterMap map = pool.get_map();
+    crash_managers(pool);
+    erase_metadata(pool);
+    std::ranges::for_each(pool.get_servers(), [](ServerNode* server) { server->restart(); });
+    ASSERT_TRUE(restore_metadata(pool, backup, map));
+    pool.get_manager(0).start();
+    pool.run_for(12s);
+  }
+
+  void resize_disk(const std::string& name, uint64_t size_bytes) {
+    pool.send_request("POST", "disks/" + name + "/resize", {{"size_bytes", size_bytes}});
+  }
+
+  std::string get_id(const std::string& target) { return pool.get_json(target).at("id"); }
+
+  std::vector<uint64_t> list_snapshot_sizes() {
+    const Json page = pool.get_json("snapshots");
+    std::vector<uint64_t> sizes;
+    for (const Json& snapshot : page.at("items")) {
+      sizes.push_back(snapshot.at("size_bytes"));
+    }
+    return sizes;
+  }
+
+  /// Returns the status of the attachment of `name` by the hook of host-1.
+  int attach_as_hook(const std::string& name) {
+    std::optional<ApiResponse> response;
+    pool.find_leader()->get_role().handle_request(
+        {"POST",
+         "/v1/disks/" + name + "/attach",
+         R"({"host": "host-1"})",
+         {},
+         Role::kHook,
+         "host-1"},
+        [&](ApiResponse result) { response = std::move(result); });
+    pool.wait_until([&] { return response.has_value(); });
+    return response.value_or(ApiResponse{}).status;
+  }
+
+  SnapshotPool pool;
+  std::vector<MetadataEntry> backup;
+};
+
+TEST_F(RestoreIdentity, SnapshotsKeepTheSizesOfTheirInstants) {
+  pool.take_snapshot("vm@b");
+  resize_disk("vm", 2 * kMiB);
+  pool.take_snapshot("vm@c");
+  resize_disk("vm", 3 * kMiB);
+  restore_backup();
+  EXPECT_THAT(list_snapshot_sizes(), ElementsAre(kMiB, kMiB, 2 * kMiB));
+  EXPECT_EQ(pool.get_json("disks/vm").at("size_bytes"), 3 * kMiB);
+}
+
+TEST_F(RestoreIdentity, SnapshotKeepsAResizeDuringItsFreeze) {
+  pool.attach_export("vm");
+  pool.find_leader()->frame_filter = [](const Identity&, const Frame& frame) {
+    pb::ControlMessage message;
+    return frame.parse(message) && message.has_freeze_reply() ? Duration(500ms) : kDeliverFrame;
+  };
+  const auto response = pool.start_request("snapshots", {{"snapshots", {"vm@b"}}});
+  pool.run_for(100ms);
+  resize_disk("vm", 2 * kMiB);
+  ASSERT_TRUE(pool.wait_until([&] { return response->has_value(); }));
+  EXPECT_THAT(list_snapshot_sizes(), ElementsAre(kMiB, 2 * kMiB));
+  restore_backup();
+  EXPECT_THAT(list_snapshot_sizes(), ElementsAre(kMiB, 2 * kMiB));
+}
+
+TEST_F(RestoreIdentity, SealOfAnUnusedDiskSurvivesAnImmediateLoss) {
+  pool.take_snapshot("blank@first");
+  const std::string first_id = get_id("snapshots/blank@first");
+  pool.create_clone("clone", "blank@first");
+  CharacterClient client(pool, pool.attach_export("clone", "host-1"));
+  client.write_text("c");
+  restore_backup(0s);
+  // A restarted server takes the session of the snapshot for an attachment.
+  pool.send_request("POST", "disks/blank/detach", {{"force", true}});
+  pool.write_text("blank", "oooo");
+  EXPECT_EQ(client.read_text(), "c...");
+  pool.take_snapshot("blank@second");
+  EXPECT_NE(get_id("snapshots/blank@second"), first_id);
+  pool.send_request("DELETE", "disks/blank", {{"purge", true}});
+  pool.run_for(3s);
+  EXPECT_EQ(client.read_text(), "c...");
+}
+
+TEST_F(RestoreIdentity, SnapshotsLeaveADiskBlankOnlyUntilItsFirstAttachment) {
+  for (const std::string name : {"blank", "vm"}) {
+    pool.take_snapshot(name + "@first");
+    pool.send_request("DELETE", "disks/" + name);
+    pool.send_request("POST", "deleted-disks/" + name + "/recover");
+    pool.take_snapshot(name + "@second");
+  }
+  EXPECT_EQ(attach_as_hook("blank"), 200);
+  EXPECT_EQ(attach_as_hook("vm"), 403);
+}
+
+TEST_F(RestoreIdentity, CloneWithoutASessionIsAnOrphanThatKeepsItsAncestors) {
+  pool.create_clone("archive", "vm@a");
+  const std::string id = get_id("disks/archive");
+  restore_backup();
+  pool.send_request("DELETE", "disks/vm", {{"purge", true}});
+  pool.run_for(5s);
+  EXPECT_THAT(pool.get_json("orphans").at("items"),
+              ElementsAre(Json{{"id", id}, {"stored_bytes", 0}, {"min_size_bytes", kMiB}}));
+  pool.send_request("POST", "orphans/" + id + "/recover",
+                    {{"name", "archive"}, {"size_bytes", kMiB}});
+  EXPECT_EQ(pool.read_text("archive"), "aaaa");
+}
+
+class SecondRestore : public RestoreIdentity, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(HostReportsLate, SecondRestore, testing::Bool());
+
+TEST_P(SecondRestore, LeavesTheNameToTheAttachedDisk) {
+  const std::string name = "recovered-" + get_id("disks/vm");
+  pool.send_request("POST", "snapshots/vm@a/rollback");
+  restore_backup();
+  const std::string id = get_id("disks/" + name);
+  CharacterClient client(pool, pool.attach_export(name));
+  client.write_text("r");
+  pool.get_host(0).set_paused(GetParam());
+  restore_backup();
+  pool.get_host(0).set_paused(false);
+  pool.run_for(5s);
+  EXPECT_EQ(get_id("disks/" + name), id);
+  EXPECT_EQ(client.read_text(), "raaa");
+  EXPECT_EQ(pool.read_text(pool.list_values("snapshots", "snapshot").at(0)), "aaaa");
+}
+
+TEST_F(RestoreIdentity, DeletedDiskOfTheBackupTakesNoOtherDisksName) {
+  const std::string name = "recovered-" + get_id("disks/vm");
+  pool.create_disk(name, "nnnn");
+  pool.send_request("DELETE", "disks/vm");
+  backup = read_metadata(pool);
+  restore_backup();
+  EXPECT_EQ(pool.read_text(name) + pool.read_text(name + "-2@a"), "nnnnaaaa");
+}
+
+/// The backup has a reader of "vm@a" on host-1, which has ended since.
+class RestoredReader : public RestoreIdentity {
+ protected:
+  RestoredReader() {
+    pool.attach_export("vm@a", "host-1");
+    backup = read_metadata(pool);
+    pool.detach_export("vm@a", "host-1");
+    pool.get_host(1).crash();
+  }
+};
+
+TEST_F(RestoredReader, EndsWhenItsHostLacksIt) {
+  pool.get_host(1).start();
+  restore_backup();
+  EXPECT_THAT(pool.get_json("snapshots/vm@a").at("hosts"), IsEmpty());
+}
+
+TEST_F(RestoredReader, EndsWhenALaterDiskTakesTheName) {
+  pool.send_request("DELETE", "disks/vm");
+  pool.create_disk("vm", "nnnn");
+  pool.attach_export("vm");
+  restore_backup();
+  pool.take_snapshot("vm@a");
+  EXPECT_THAT(pool.list_values("disks", "name"),
+              ElementsAre("blank", StartsWith("replaced-"), "vm"));
+  EXPECT_THAT(pool.get_json("snapshots/vm@a").at("hosts"), IsEmpty());
+  pool.get_host(1).start();
+  EXPECT_EQ(pool.read_text("vm@a"), "nnnn");
+}
+
+TEST_F(RestoredReader, EndsWithItsSnapshot) {
+  pool.send_request("DELETE", "snapshots/vm@a");
+  pool.write_text("vm", "n");
+  pool.attach_export("vm");
+  restore_backup();
+  pool.take_snapshot("vm@a");
+  EXPECT_THAT(pool.get_json("snapshots/vm@a").at("hosts"), IsEmpty());
+  pool.get_host(1).start();
+  EXPECT_EQ(pool.read_text("vm@a"), "naaa");
+}
+
+// The chains of these orphans exceed the 4 MiB behind which `ManagerLink::send` drops a message.
+TEST_F(RestoreIdentity, ScanCompletesWithLargeLayerStates) {
+  std::string origin = "vm@a";
+  for (int generation = 0; generation < 60; ++generation) {
+    pool.create_clone(fmt::format("image-{}", generation), origin);
+    origin = fmt::format("image-{}@a", generation);
+    pool.take_snapshot(origin);
+  }
+  backup = read_metadata(pool);
+  Json clones;
+  for (int index = 0; index < 7000; ++index) {
+    clones.push_back({{"name", fmt::format("clone-{}", index)}, {"from", origin}});
+  }
+  pool.send_request("POST", "bulk/create", {{"disks", clones}});
+  pool.take_snapshot("vm@b");
+  restore_backup(5s);
+  EXPECT_EQ(pool.get_json("disks/vm").at("snapshot_count"), 2);
+  EXPECT_EQ(pool.get_json("orphans?limit=5000").at("items").size(), 5000);
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

@@ -133,6 +133,31 @@ TEST_F(RestoreIdentity, CloneWithoutASessionIsAnOrphanThatKeepsItsAncestors) {
   EXPECT_EQ(pool.read_text("archive"), "aaaa");
 }
 
+TEST_F(RestoreIdentity, OrphanCannotBeDeletedBeforeEveryScan) {
+  pool.create_disk("origin", "oooo");
+  const std::string id = get_id("disks/origin");
+  pool.get_manager(0).frame_filter = [](const Identity& peer, const Frame& frame) {
+    pb::ControlMessage message;
+    return peer.name != "server-0" && frame.parse(message) && message.has_orphan_report()
+               ? kDropFrame
+               : kDeliverFrame;
+  };
+  restore_backup();
+  EXPECT_THAT(pool.list_values("orphans", "id"), ElementsAre(id));
+  EXPECT_THAT(pool.get_refusal("POST", "orphans/" + id + "/delete", {{"force", true}}),
+              testing::HasSubstr("has not reported its orphans"));
+}
+
+TEST_F(RestoreIdentity, DeletedDiskOfTheBackupKeepsTheRatesOfItsAttachment) {
+  pool.send_request("PUT", "disks/vm/policy", {{"reservation", 300}});
+  pool.send_request("DELETE", "disks/vm");
+  backup = read_metadata(pool);
+  pool.send_request("POST", "deleted-disks/vm/recover");
+  pool.attach_export("vm");
+  restore_backup();
+  EXPECT_EQ(pool.get_json("disks/vm").at("reservation"), 300);
+}
+
 class SecondRestore : public RestoreIdentity, public testing::WithParamInterface<bool> {};
 
 INSTANTIATE_TEST_SUITE_P(HostReportsLate, SecondRestore, testing::Bool());
@@ -172,12 +197,6 @@ class RestoredReader : public RestoreIdentity {
     pool.get_host(1).crash();
   }
 };
-
-TEST_F(RestoredReader, EndsWhenItsHostLacksIt) {
-  pool.get_host(1).start();
-  restore_backup();
-  EXPECT_THAT(pool.get_json("snapshots/vm@a").at("hosts"), IsEmpty());
-}
 
 TEST_F(RestoredReader, EndsWhenALaterDiskTakesTheName) {
   pool.send_request("DELETE", "disks/vm");

@@ -78,6 +78,8 @@ Result<> plan_deletion(const ApiCall& call, CatalogChange& change) {
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   const Result<pb::Orphan> orphan = resolve_unused_orphan(call, is_forced);
   FLOWDISK_RETURN_IF_ERROR(orphan);
+  // A server that has not reported may be the only one that knows a clone.
+  FLOWDISK_RETURN_IF_ERROR(call.state.orphans.check_scans_complete());
   if (!is_forced && orphan->host().empty() && !orphan->is_revoked()) {
     return make_error(ErrorCode::kConflict,
                       "no server knows whether orphan {} is still attached; check that host list "

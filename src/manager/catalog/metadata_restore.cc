@@ -78,6 +78,8 @@ void restore_deleted_disk(const std::string& value, EntryMap& values) {
     }));
     disk.clear_deletion_time_ms();
     disk.clear_policy_name();
+    // A host that has the disk then supplies its policy.
+    disk.clear_policy_revision();
     disk.clear_is_awaiting_share();
     disk.clear_has_reserved_space();
     disk.mutable_rates()->clear_reservation();

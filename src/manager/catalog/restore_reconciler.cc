@@ -350,6 +350,10 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(const pb::Attachme
     *disk.mutable_view() = attachment.view();
     disk.mutable_view()->DiscardUnknownFields();
   }
+  return disk;
+}
+
+void RestoreReconciler::adopt_policy(const pb::Attachment& attachment, pb::DiskRecord& disk) const {
   *disk.mutable_rates() = attachment.policy();
   disk.mutable_rates()->DiscardUnknownFields();
   for (const auto& [name, policy] : catalog_.get_policies()) {
@@ -358,7 +362,6 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(const pb::Attachme
       break;
     }
   }
-  return disk;
 }
 
 NameMap<const pb::Attachment*> RestoreReconciler::list_misnamed_attachments(
@@ -463,12 +466,16 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
         disk->set_restored_name_revision(attachment.revision());
       }
       disk->set_deletion_count(std::max(disk->deletion_count(), attachment.deletion_count()));
+      // The backup lacks the disk, or has it as a deleted one.
+      const bool lacks_policy = disk->policy_name().empty() && disk->policy_revision() == 0;
+      if (lacks_policy) {
+        adopt_policy(attachment, *disk);
+      }
       if (catalog_.uses_shares(*disk)) {
         adopt_share(attachment, *disk);
       }
       change.put_disk_and_revoke(*disk, get_oldest_owner_epoch(*disk));
-      if (stored == nullptr && disk->policy_name().empty() &&
-          !get_policy_token(attachment).empty()) {
+      if (lacks_policy && disk->policy_name().empty() && !get_policy_token(attachment).empty()) {
         change.add_event(
             pb::EventRecord::DISK_CHANGED, manager_name_, *disk,
             fmt::format("recovered disk {} with its share as its own rates, because the backup "
@@ -504,11 +511,8 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
   }
   for (const DiskId id : catalog_.get_host_disks(host)) {
     pb::DiskRecord disk = *catalog_.find_disk(id);
-    if (has_restored_owner(disk) && is_reader(disk) && !listed_ids.contains(id)) {
-      // It has no client, and its detachment has left no revocation.
-      change.purge_disk(std::move(disk));
-    } else if (has_restored_owner(disk) && disk.standby_host() == host &&
-               disk.restored_standby_host() == host && !written_names.contains(disk.name())) {
+    if (has_restored_owner(disk) && disk.standby_host() == host &&
+        disk.restored_standby_host() == host && !written_names.contains(disk.name())) {
       disk.clear_restored_standby_host();
       if (!listed_ids.contains(id)) {
         disk.clear_standby_host();

@@ -21,8 +21,9 @@ void AbandonedLayerSealer::handle_report(const pb::ServerReport& report) {
     const DiskId id = unsealed.disk();
     const pb::DiskRecord* disk = state_.catalog.find_disk(id);
     const auto backoff = backoffs_.find(id);
-    if (disk == nullptr || unsealed.layer() < disk->layers().sealed_layer() ||
-        !disk->standby_host().empty() || state_.snapshots.is_locked(id) ||
+    if (disk == nullptr || disk->has_unknown_layers() ||
+        unsealed.layer() < disk->layers().sealed_layer() || !disk->standby_host().empty() ||
+        state_.snapshots.is_locked(id) ||
         (!disk->host().empty() && !state_.peers.is_connected(Role::kHost, disk->host())) ||
         (backoff != backoffs_.end() && backoff->second.retry_time > state_.loop.now()) ||
         running_count_ == kMaxRunningCount) {

@@ -1133,7 +1133,7 @@ components:
       properties:
         id: {type: string, description: The `id` that the disk had.}
         stored_bytes: {type: integer, description: All copies are counted.}
-        min_size_bytes: {type: integer, description: The end of the last range that was written or trimmed.}
+        min_size_bytes: {type: integer, description: "The disk's size if the servers know it, or else the end of the last range that was written or trimmed."}
     DeletedDiskPage:
       type: object
       additionalProperties: false

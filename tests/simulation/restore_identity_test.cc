@@ -222,6 +222,16 @@ TEST_F(RestoredReader, EndsWithItsSnapshot) {
   EXPECT_EQ(pool.read_text("vm@a"), "naaa");
 }
 
+TEST_F(RestoreIdentity, ReaderThatWasRevokedAfterTheBackupEnds) {
+  pool.attach_export("vm@a", "host-1");
+  backup = read_metadata(pool);
+  pool.get_host(1).crash();
+  pool.send_request("POST", "snapshots/vm@a/detach", {{"host", "host-1"}, {"force", true}});
+  restore_backup();
+  pool.get_host(1).start();
+  EXPECT_EQ(pool.read_text("vm@a"), "aaaa");
+}
+
 // The chains of these orphans exceed the 4 MiB behind which `ManagerLink::send` drops a message.
 TEST_F(RestoreIdentity, ScanCompletesWithLargeLayerStates) {
   std::string origin = "vm@a";

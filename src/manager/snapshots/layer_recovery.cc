@@ -38,10 +38,23 @@ std::optional<pb::SnapshotRecord> reconcile_snapshots(const LeaderState& state,
   return newest;
 }
 
+/// The servers keep the revocation of a reader with the disk of its snapshot.
+void end_revoked_readers(const Catalog& catalog, const pb::LayerState& reported,
+                         CatalogChange& change) {
+  for (const pb::RevokedReader& revoked : reported.revoked_readers()) {
+    if (const pb::DiskRecord* reader = catalog.find_disk(revoked.reader());
+        reader != nullptr && is_reader(*reader) &&
+        reader->attach_epoch() < revoked.minimum_attach_epoch()) {
+      change.purge_disk(*reader);
+    }
+  }
+}
+
 }  // namespace
 
 void recover_layers(const LeaderState& state, const pb::DiskRecord& disk, CatalogChange& change) {
   const pb::LayerState reported = state.orphans.get_layer_state(disk.id());
+  end_revoked_readers(state.catalog, reported, change);
   pb::DiskRecord updated = disk;
   updated.clear_has_unknown_layers();
   updated.set_size_bytes(std::max(disk.size_bytes(), reported.size_bytes()));

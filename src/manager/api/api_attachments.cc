@@ -257,9 +257,10 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
   /// No hook runs on the source of a migration, so the proof that a host was given the disk's
   /// domain is the domain's random UUID. The other cases show the host no data that it has not had.
   static Result<> authorize_hook(const pb::DiskRecord& disk, const AttachRequest& request) {
-    const bool is_blank =
-        disk.attach_epoch() == 0 && disk.attach_epoch_floor() == 0 && !disk.has_view();
-    const bool is_last_host = disk.host().empty() && disk.previous_host() == request.host && !disk.is_previous_host_fenced() &&
+    const bool is_blank = disk.attach_epoch() == disk.blank_attach_epoch() &&
+                          disk.attach_epoch_floor() == 0 && !disk.has_view();
+    const bool is_last_host = disk.host().empty() && disk.previous_host() == request.host &&
+                              !disk.is_previous_host_fenced() &&
                               std::ranges::count(disk.fenced_hosts(), request.host) == 0;
     if (is_blank || is_last_host || disk.host() == request.host ||
         disk.standby_host() == request.host ||
@@ -423,7 +424,9 @@ Result<Json> check_saved_vm(const ApiCall& call) {
   const auto& hosts = disk.fenced_hosts().empty() ? disk.fenced_image_hosts() : disk.fenced_hosts();
   if (hosts.empty()) {
     Json reply{{"disk_id", format_disk_id(disk.id())}, {"detached_export_generation", nullptr}};
-    if (const auto entry = std::ranges::find(disk.detached_exports(), host, &pb::DiskRecord::DetachedExport::host); entry != disk.detached_exports().end()) {
+    if (const auto entry =
+            std::ranges::find(disk.detached_exports(), host, &pb::DiskRecord::DetachedExport::host);
+        entry != disk.detached_exports().end()) {
       reply["detached_export_generation"] = entry->generation();
     } else if (call.client.role == Role::kHook) {
       reply["disk_id"] = nullptr;

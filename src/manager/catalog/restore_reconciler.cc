@@ -331,16 +331,16 @@ void RestoreReconciler::repeat_later_commands(const pb::DiskRecord& stored,
   record_fenced_hosts(reported, disk);
 }
 
-std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
-    const pb::Attachment& attachment) const {
+std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(const pb::Attachment& attachment,
+                                                              const CatalogChange& change) const {
   if (catalog_.is_deleted(attachment.disk()) || attachment.view().is_read_only()) {
     return std::nullopt;
   }
   const bool is_name_free =
-      validate_name("name", attachment.name()) && catalog_.find_disk(attachment.name()) == nullptr;
+      validate_name("name", attachment.name()) && change.is_name_free(attachment.name());
   pb::DiskRecord disk;
   disk.set_id(attachment.disk());
-  disk.set_name(is_name_free ? attachment.name() : fmt::format("recovered-{:016x}", disk.id()));
+  disk.set_name(is_name_free ? attachment.name() : change.choose_name("recovered", disk.id()));
   disk.set_attach_epoch_floor(restore_epoch_);
   disk.set_has_unknown_layers(is_upgrade_finalized(pool_.get_map()));
   if (validate_serial(attachment.serial())) {
@@ -350,6 +350,10 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
     *disk.mutable_view() = attachment.view();
     disk.mutable_view()->DiscardUnknownFields();
   }
+  return disk;
+}
+
+void RestoreReconciler::adopt_policy(const pb::Attachment& attachment, pb::DiskRecord& disk) const {
   *disk.mutable_rates() = attachment.policy();
   disk.mutable_rates()->DiscardUnknownFields();
   for (const auto& [name, policy] : catalog_.get_policies()) {
@@ -358,7 +362,6 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(
       break;
     }
   }
-  return disk;
 }
 
 NameMap<const pb::Attachment*> RestoreReconciler::list_misnamed_attachments(
@@ -388,13 +391,11 @@ void RestoreReconciler::plan_name_releases(const std::string& host, const pb::In
       continue;
     }
     // The holder may have been recovered under another name, so it must not expire.
-    const std::string new_name = "replaced-" + format_disk_id(holder->id());
-    if (catalog_.find_disk(new_name) == nullptr) {
-      change.rename_disk(*holder, new_name);
-      change.add_event(
-          pb::EventRecord::DISK_CHANGED, manager_name_, *holder,
-          fmt::format("renamed disk {} to {}, because a later disk has its name", name, new_name));
-    }
+    const std::string new_name = change.choose_name("replaced", holder->id());
+    change.rename_disk(*holder, new_name);
+    change.add_event(
+        pb::EventRecord::DISK_CHANGED, manager_name_, *holder,
+        fmt::format("renamed disk {} to {}, because a later disk has its name", name, new_name));
   }
 }
 
@@ -403,7 +404,7 @@ void RestoreReconciler::plan_name_recovery(const std::string& host, const pb::In
   for (const auto& [name, attachment] : list_misnamed_attachments(host, inventory)) {
     pb::DiskRecord disk = *catalog_.find_disk(attachment->disk());
     std::string action;
-    if (catalog_.find_disk(name) == nullptr) {
+    if (change.is_name_free(name)) {
       disk.set_restored_name_revision(attachment->revision());
       change.rename_disk(disk, name);
       action =
@@ -434,7 +435,8 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
       continue;
     }
     const pb::DiskRecord* stored = catalog_.find_disk(id);
-    std::optional<pb::DiskRecord> disk = stored != nullptr ? *stored : recover_disk(attachment);
+    std::optional<pb::DiskRecord> disk =
+        stored != nullptr ? *stored : recover_disk(attachment, change);
     const bool is_outdated = disk && has_outdated_migration(attachment, migration, *disk);
     if (disk &&
         (is_newer(attachment, host, *disk) ||
@@ -464,12 +466,16 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
         disk->set_restored_name_revision(attachment.revision());
       }
       disk->set_deletion_count(std::max(disk->deletion_count(), attachment.deletion_count()));
+      // The backup lacks the disk, or has it as a deleted one.
+      const bool lacks_policy = disk->policy_name().empty() && disk->policy_revision() == 0;
+      if (lacks_policy) {
+        adopt_policy(attachment, *disk);
+      }
       if (catalog_.uses_shares(*disk)) {
         adopt_share(attachment, *disk);
       }
       change.put_disk_and_revoke(*disk, get_oldest_owner_epoch(*disk));
-      if (stored == nullptr && disk->policy_name().empty() &&
-          !get_policy_token(attachment).empty()) {
+      if (lacks_policy && disk->policy_name().empty() && !get_policy_token(attachment).empty()) {
         change.add_event(
             pb::EventRecord::DISK_CHANGED, manager_name_, *disk,
             fmt::format("recovered disk {} with its share as its own rates, because the backup "

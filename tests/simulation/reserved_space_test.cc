@@ -234,6 +234,22 @@ TEST(ReservedSpace, ARollbackInAFullPoolKeepsTheReservation) {
       is_space_refusal(R"(disk "c")"));
 }
 
+TEST(ReservedSpace, ARollbackToALargerSnapshotNeedsRoomForTheGrowth) {
+  SpacePool pool(omit_rebuild_reserve());
+  pool.send_request("POST", "disks", describe_reserved_disk("vm", 4 * kMiB));
+  pool.take_snapshot("vm@small");
+  pool.send_request("POST", "disks/vm/resize", {{"size_bytes", 6 * kMiB}});
+  pool.take_snapshot("vm@large");
+  pool.send_request("POST", "snapshots/vm@small/rollback");
+  pool.send_request("POST", "disks", describe_reserved_disk("spare", 3 * kMiB));
+  pool.fill_pool();
+  EXPECT_THAT(pool.get_refusal("POST", "snapshots/vm@large/rollback"),
+              is_space_refusal(R"(disk "vm")"));
+  pool.send_request("DELETE", "disks/spare");
+  pool.send_request("POST", "snapshots/vm@large/rollback");
+  EXPECT_EQ(pool.get_status_bytes("reserved_bytes"), 2 * (kPaymentBytes + 6 * kMiB));
+}
+
 TEST(ReservedSpace, AdmissionCoversCreationGrowthAndRecovery) {
   SpacePool pool;
   EXPECT_EQ(pool.get_status_bytes("reserved_bytes"), 2 * kPaymentBytes);

@@ -88,6 +88,9 @@ Result<> plan_rollback(const ApiCall& call, CatalogChange& change) {
       derive_successor(state.catalog, *disk, *snapshot, generate_disk_id(state));
   FLOWDISK_RETURN_IF_ERROR(check_generation_count(successor, call.name));
   inherit_reserved_room(*disk, successor);
+  if (successor.size_bytes() > disk->size_bytes()) {
+    change.require_space();
+  }
   change.replace_disk(*disk, successor);
   change.add_event(
       pb::EventRecord::DISK_ROLLED_BACK, call.client.name, successor,

@@ -269,8 +269,16 @@ void CatalogChange::replace_disk(pb::DiskRecord disk, pb::DiskRecord successor) 
   } else {
     add_removal(mutations, disk);
   }
+  const uint64_t growth_bytes =
+      successor.size_bytes() - std::min(successor.size_bytes(), disk.size_bytes());
+  const size_t demand_count = space_demand_.reservations.size();
   add_retired_record(mutations, std::move(disk));
   add_record(mutations, std::move(successor));
+  // The successor takes over the room of `disk`, so only its growth needs more.
+  if (space_demand_.reservations.size() > demand_count) {
+    space_demand_.reservations.back().set_size_bytes(growth_bytes);
+    space_demand_.reservations.back().clear_predecessors();
+  }
 }
 
 void CatalogChange::drop_disk(pb::DiskRecord disk) {

@@ -27,7 +27,6 @@ pb::DiskRecord derive_successor(const Catalog& catalog, const pb::DiskRecord& di
   successor.set_serial(disk.serial());
   *successor.mutable_rates() = disk.rates();
   successor.set_policy_name(disk.policy_name());
-  // It needs no admission, because it takes over the room of `disk`.
   successor.set_has_reserved_space(disk.has_reserved_space());
   // It waits for its share of an aggregated policy, as a new disk does.
   const bool uses_shares = catalog.uses_shares(disk);

@@ -22,7 +22,9 @@ Coroutine = Generator[None, None, T]
 # The write id of each sector of the disk's regions, in their order.
 Contents = numpy.ndarray
 Run = tuple[int, int, int]
-MAX_SNAPSHOT_COUNT, STEP_SECTORS, QUEUE_DEPTH, TRANSFER_TIMEOUT_SECONDS = 5, 512, 8, 120
+MAX_SNAPSHOT_COUNT, STEP_SECTORS, QUEUE_DEPTH = 5, 512, 8
+# Bounds the time between two replies of a transfer, not its duration.
+PROGRESS_TIMEOUT_SECONDS = 120
 NOT_FOUND_ERRORS = ["exist", "no disk", "no snapshot", "not found"]
 
 
@@ -85,7 +87,7 @@ class SnapshotRecorder(DiskRecorder):
     ) -> Coroutine[list[Any]]:
         """Runs (kind, sector, count, data) on a new connection, and again after its loss."""
         results: dict[int, Any] = {}
-        deadline = time.monotonic() + TRANSFER_TIMEOUT_SECONDS
+        deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
         while len(results) < len(requests):
             remaining = [index for index in reversed(range(len(requests))) if index not in results]
             with contextlib.suppress(OSError), contextlib.closing(
@@ -102,9 +104,13 @@ class SnapshotRecorder(DiskRecorder):
                         index, error, results[index] = transport.completions.pop()
                         if error:
                             raise RuntimeError(f"{uri}: {requests[index][:3]} got error {error}")
+                        deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
                     yield
             if time.monotonic() > deadline:
-                raise RuntimeError(f"{uri}: timeout after {TRANSFER_TIMEOUT_SECONDS} s")
+                raise RuntimeError(
+                    f"{uri}: no reply for {PROGRESS_TIMEOUT_SECONDS} s, after {len(results)} of"
+                    f" {len(requests)} requests"
+                )
             yield from self.wait_seconds(0.1)
         return [results[index] for index in range(len(requests))]
 

@@ -41,6 +41,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [What the front ends cost](front-end-profile.md)
 - [Grants held a rising load down](grants-after-a-rise.md)
 - [The default group count follows the servers](group-count.md)
+- [Independent records of 278259cf](independent-record-stage-1.md)
 - [The size of the index's cache](index-cache-size.md)
 - [The index on the device](index-on-the-device.md)
 - [Pins: a server on an index that is not in memory](index-pins.md)

@@ -438,6 +438,13 @@ class Checker:
                     event["time"],
                 )
 
+    def find_arrival_time(self, family, move):
+        """Returns when a moved guest continued, which is later if its first connection failed."""
+        for event in family.events["disconnected"]:
+            if event["client"] == move["client"] and 0 <= event["start"] - move["time"] < 0.05:
+                return event["time"]
+        return move["time"]
+
     def check_reply_order(self, family):
         """Overlapping NBD requests, and vhost-user changes of one queue, complete in order."""
         pending = collections.defaultdict(dict)
@@ -453,7 +460,7 @@ class Checker:
         first_replies, moves = {}, collections.defaultdict(list)
         for event in family.events["ring_stop"]:
             if event["has_moved"]:
-                moves[event["client"]].append(event["time"])
+                moves[event["client"]].append(self.find_arrival_time(family, event))
         for time, is_end, _, request in sorted(steps, key=lambda step: step[:3]):
             others = pending[request["connection"]]
             if not is_end:

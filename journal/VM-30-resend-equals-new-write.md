@@ -104,3 +104,4 @@ In the [first second](MOVE-31-resend-after-aborted-migration.md) of the reconnec
 - **What remains:** A read from before the crash. Its record would have to outlive both the agent and its holder, for every read that passes a write whose reply the client has not read.
   Also a resend after that second, a resent trim that arrives after the reply to the write before it, and a snapshot as the reader.
 - **Tests:** `Resends.*`. `DoNotRestoreAValueThatWasReadBeforeTheCrash` is an expected failure.
+- **A mistake:** The first version took the writer's previous connection for another reader, and seed 126 got an `EIO` after two reconnections. The reads of a connection that continues a writer no longer count.

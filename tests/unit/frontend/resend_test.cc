@@ -132,10 +132,15 @@ TEST_F(Resends, SucceedInTheOrderThatAnotherConnectionHasSeen) {
 }
 
 TEST_F(Resends, SucceedInAnyOrderWithoutAnotherReader) {
-  NbdClient& writer = connect("vm");
-  read_value(writer, 1);
-  EXPECT_TRUE(submit_write(writer, 2));
-  EXPECT_TRUE(submit_write(writer, 1));
+  for (int connection_index = 0; connection_index < 2; ++connection_index) {
+    NbdClient& writer = connect("vm");
+    read_value(writer, 1);
+    EXPECT_TRUE(submit_write(writer, 2));
+    complete_writes();
+    EXPECT_TRUE(submit_write(writer, 1));
+    complete_writes();
+    writer.record_close(CloseCause::kInterruption);
+  }
 }
 
 TEST_F(Resends, MustNotOverlapAfterMoreReadsThanTheAgentRecords) {

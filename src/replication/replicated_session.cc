@@ -5,6 +5,7 @@
 
 #include "base/byte_ranges.h"
 #include "base/safety_rule.h"
+#include "placement/merge.h"
 #include "placement/pool_version.h"
 #include "protocol/lease.h"
 #include "protocol/session_codec.h"
@@ -14,6 +15,14 @@ namespace {
 
 constexpr Duration kIdleCheckInterval = 1ms;
 constexpr uint32_t kMaxCounter = std::numeric_limits<uint32_t>::max();
+
+/// `fragment` waits in the session. Any other such wait ends by itself, and keeps its order.
+void report_stall_without_live_data(const PoolView& pool, const Fragment& fragment) {
+  if (fragment.schedule.on_stalled != nullptr && pool.map &&
+      !has_live_data(*pool.map, pool.map->groups(fragment.location.group))) {
+    (*fragment.schedule.on_stalled)();
+  }
+}
 
 }  // namespace
 
@@ -34,6 +43,7 @@ void ReplicatedSession::submit(Fragment fragment) {
   if (is_fenced_) {
     fail_fragment(std::move(fragment), IoResult::kFenced);
   } else if (!is_group_ready(group) || must_wait_for_repair(fragment)) {
+    report_stall_without_live_data(pool_, fragment);
     waiting_fragments_[group].push_back(std::move(fragment));
   } else {
     has_sent_fragment_ = true;
@@ -172,6 +182,11 @@ bool ReplicatedSession::is_idle() const {
 }
 
 void ReplicatedSession::handle_map() {
+  for (const auto& [group, fragments] : waiting_fragments_) {
+    for (const Fragment& fragment : fragments) {
+      report_stall_without_live_data(pool_, fragment);
+    }
+  }
   if (!replicator_) {
     open_groups();
     return;

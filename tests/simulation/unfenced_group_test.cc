@@ -1,7 +1,6 @@
 // A session cannot fence a group whose servers are all down.
 #include "placement/merge.h"
 #include "simulation/host_support.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -32,7 +31,7 @@ TEST(UnfencedGroup, ItsReadBlocksNoWriteToAnAvailableGroup) {
                           });
   }
   cluster.run_for(10s);
-  expect_unless_open_bug("FAIL-39", *success_count, testing::Eq(available_count));
+  EXPECT_EQ(*success_count, available_count);
 }
 
 }  // namespace

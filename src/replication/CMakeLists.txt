@@ -1,1 +1,1 @@
-flowdisk_add_library(replication flowdisk_placement)
+flowdisk_add_library(replication flowdisk_placement flowdisk_qos)

@@ -9,7 +9,9 @@
 
 #include "protocol/client.pb.h"
 #include "qos/decaying_sum.h"
+#include "qos/device_scheduler.h"
 #include "qos/transit_meter.h"
+#include "replication/link_window.h"
 #include "replication/route_set.h"
 
 namespace flowdisk {
@@ -69,10 +71,14 @@ class ServerLink {
   CallId send_open(pb::OpenRequest request, OpenCallback on_reply);
   /// The server may still execute the request. `id` must be unanswered.
   void cancel_call(CallId id);
-  /// Sends once, if a route is responsive.
+  /// Sends once, if a route is responsive. An `overdue_report` applies to the held requests too.
   void send_message(const pb::ClientMessage& message);
 
  private:
+  /// A request that waits in the host for room in `surplus_window_`, or for its deadline.
+  struct HeldJob : QueuedJob {
+    CallId id = 0;
+  };
   struct OpenCall {
     pb::ClientMessage request;
     pb::OpenReply partial_reply;
@@ -95,6 +101,9 @@ class ServerLink {
     bool awaits_credit = false;
     /// Part of `uncredited_units_`.
     bool is_uncredited = false;
+    /// The window that counts the request, if any.
+    LinkWindow* window = nullptr;
+    std::unique_ptr<HeldJob> held_job;
   };
   /// In a flat table, each call would occupy several cache lines that were not used recently.
   using CallTable = absl::node_hash_map<CallId, Call>;
@@ -102,6 +111,11 @@ class ServerLink {
   bool has_priority(const Call& call, Time now) const;
   CallId add_call(Call call);
   CallTable::node_type remove_call(CallTable::iterator entry);
+  /// Counts `call` in its window. Returns false if it must be held instead.
+  bool admit_call(Call& call, Time now);
+  void enter_window(Call& call, LinkWindow& window);
+  void hold_call(CallId id, Call& call, Time now);
+  void release_held_calls();
   void transmit_call(Call& call);
   void transmit_io(Call& call, IoCall& io, Time now);
   bool needs_credit(const Call& call, Time now) const;
@@ -123,6 +137,12 @@ class ServerLink {
   ServerState state_;
   TransitMeter transit_meter_;
   CallTable calls_;
+  /// Of the requests that are not due: those of light disks on the priority connections, and those
+  /// on the surplus connections. A connection that carries both still has room for due requests.
+  LinkWindow light_window_{1.0 / 8};
+  LinkWindow surplus_window_{3.0 / 4};
+  /// Null without a held request.
+  std::unique_ptr<DeviceScheduler> held_jobs_;
   /// Servers of version 0.1 do not.
   bool does_server_grant_credit_ = false;
   /// Of the surplus writes that left without credit, and are unanswered.
@@ -138,6 +158,7 @@ class ServerLink {
   /// `transmission_count_` at the previous run of `send_audits`.
   uint64_t audited_count_ = 0;
   uint64_t audit_round_ = 0;
+  Timer release_timer_{loop_, [this] { release_held_calls(); }};
   Timer audit_timer_{loop_, [this] { send_audits(); }};
 };
 

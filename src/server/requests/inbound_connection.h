@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "protocol/channel.h"
+#include "protocol/connection_bounds.h"
 #include "runtime/event_loop.h"
 
 namespace flowdisk {
@@ -95,9 +96,6 @@ class InboundConnection {
  private:
   friend class RequestPermit;
 
-  static constexpr size_t kMaxRequestCount = 2048;
-  static constexpr size_t kMaxBytes = 16 * kMiB;
-
   struct DeferredFrame {
     MessageType type;
     Buffer body;
@@ -105,8 +103,8 @@ class InboundConnection {
   };
 
   bool has_room() const {
-    return request_count_ < kMaxRequestCount &&
-           request_bytes_ + channel->get_queued_bytes() < kMaxBytes;
+    return request_count_ < kMaxConnectionRequestCount &&
+           request_bytes_ + channel->get_queued_bytes() < kMaxConnectionBytes;
   }
 
   size_t request_count_ = 0;

@@ -54,6 +54,10 @@ struct FlowShare {
   double reservation = 0;
   /// At least 1.
   uint16_t weight = 1;
+  /// Set if `reservation` would rise with the flow's demand. A fragment that has left keeps its
+  /// deadline, so the flow calls this and waits briefly for `set_share`, before it sends one with a
+  /// late deadline. It must not use the flow.
+  Task* request_increase = nullptr;
 };
 
 /// The manager's allocation for one flow.

@@ -44,8 +44,11 @@ class AttachedDisk {
   double clamp_to_limit(double rate) const;
   /// See `FlowMeter::take_demand`. The result is at most the limit.
   double take_demand(Time start_time);
-  /// Sets the disk's part of a shared reservation. It keeps at least its even share.
-  void set_reservation_share(double share);
+  /// Returns the rate that serves the pending requests in `duration`, and at most the limit.
+  double compute_pending_demand(Duration duration);
+  /// Sets the disk's part of a shared reservation. It keeps at least its even share. `can_rise`
+  /// says that a higher demand would get a larger part.
+  void set_reservation_share(double share, bool can_rise);
 
   const pb::Attachment& get_attachment() const { return stored_.attachment(); }
   const ExportAddress& get_address() const { return address_; }
@@ -112,7 +115,9 @@ class AttachedDisk {
   /// Returns true if the ownership has returned before another host could open a session.
   bool is_own_predecessor() const;
   Duration get_predecessor_lead() const;
-  FlowShare get_share() const;
+  /// Enforces the limiter if the disk's ledger does not know the predecessor's replies.
+  void check_predecessor_ledger();
+  FlowShare get_share();
   pb::AttachmentStatus make_status(pb::AttachmentStatus::State state) const;
 
   HostContext& context_;
@@ -137,6 +142,10 @@ class AttachedDisk {
   uint64_t invalidation_count_ = 0;
   bool has_sample_ = false;
   double reservation_share_ = 0;
+  bool can_share_rise_ = true;
+  Task request_share_increase_ = [this] {
+    context_.request_share_increase(get_attachment().disk());
+  };
   ExpectedClients expected_clients_{context_, stored_, [this] { report_clients(); }};
   GuestRecord guest_{context_, stored_, address_.socket_path, [this] { report_clients(); }};
   WriteAccessRecord write_access_{context_, stored_, address_.socket_path, may_be_resumed_};

@@ -329,7 +329,10 @@ Diagnosis CauseAnalyzer::find_cause(const FlowMeter::Sample& sample, Time now) c
     return {pb::CAUSE_LIMIT};
   }
   // A backlogged flow's requests are due, so without any only its own limit has held it back.
-  return periods_.empty() ? Diagnosis{pb::CAUSE_LIMIT} : diagnose_periods(sample.has_overlaps);
+  if (periods_.empty()) {
+    return {sample.is_unlimited ? pb::CAUSE_QUEUE_DEPTH : pb::CAUSE_LIMIT};
+  }
+  return diagnose_periods(sample.has_overlaps);
 }
 
 }  // namespace flowdisk::host

@@ -34,12 +34,16 @@ void FlowMeter::set_policy(const pb::FlowPolicy& policy, double reservation, con
   } else if (now - claim_start_time_ >= kMinWithheldTime) {
     detector_.record_withholding(now);
   }
-  if (claim_start_time_ < now || withheld_time_ > now - kPolicyWindow) {
+  if (claim.follows_demand) {
+    detector_.record_withholding(now);
+  }
+  if (claim.follows_demand || claim_start_time_ < now || withheld_time_ > now - kPolicyWindow) {
     detector_.extend_demand(now);
   }
   reservation_ = policy.limit() == 0
                      ? reservation
                      : std::min(reservation, kReportedLimitFraction * policy.limit());
+  is_unlimited_ = policy.limit() == 0 && policy.bandwidth_bytes() == 0;
   claim_ = claim;
   detector_.set_reservation(claim.exceeds_limit ? kOwedLimitFraction * reservation : reservation_);
   detector_.set_bandwidth(kOwedLimitFraction *
@@ -111,6 +115,7 @@ std::optional<FlowMeter::Sample> FlowMeter::take_sample(Time space_wait_start, T
   }
   sample.report.set_pending_units(pending_units_);
   sample.report.set_pending_bytes(pending_bytes_);
+  sample.is_unlimited = is_unlimited_;
   sample.is_limit_bound = unthrottled_time_ < now - kPolicyWindow;
   // A returning manager needs up to two seconds to raise the share.
   sample.is_withheld = withheld_time_ > now - kPolicyWindow - 2s;

@@ -38,6 +38,8 @@ class FlowMeter {
     Duration outage_duration{};
     /// The flow waited for its own limits in each period of the window.
     bool is_limit_bound = false;
+    /// The flow has neither a limit nor a bandwidth cap.
+    bool is_unlimited = false;
     /// During the window, the flow was owed more than its share of an aggregated limit.
     bool is_withheld = false;
     /// The same, and no manager could raise the share.
@@ -53,6 +55,8 @@ class FlowMeter {
     /// The disk's part of the policy's cap, if its share is lower; otherwise 0.
     double bandwidth = 0;
     bool has_manager = true;
+    /// The reservation falls with each pause of the disk, so a window is not held to its lowest.
+    bool follows_demand = false;
   };
 
   /// `reservation` replaces that of `policy`.
@@ -68,6 +72,7 @@ class FlowMeter {
   /// See `UnmetDetector::set_hidden_depth`.
   void set_hidden_depth(uint64_t depth, Time now) { detector_.set_hidden_depth(depth, now); }
 
+  uint64_t get_pending_units() const { return pending_units_; }
   bool is_overdue(Time now) const { return detector_.is_overdue(now); }
   void record_throttle(pb::FlowReport::Throttle throttle) { counters_.set_throttle(throttle); }
 
@@ -95,6 +100,7 @@ class FlowMeter {
   uint64_t peak_units_ = 0;
   uint64_t previous_peak_units_ = 0;
   double reservation_ = 0;
+  bool is_unlimited_ = false;
   Claim claim_;
   /// Since when `claim_` has exceeded the shares.
   Time claim_start_time_;

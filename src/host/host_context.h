@@ -35,6 +35,8 @@ struct HostContext {
   Task on_clients_changed;
   /// Runs when a client of any disk gets an error.
   Task on_request_failed;
+  /// See `FlowShare::request_increase`.
+  Callback<void(DiskId)> request_share_increase;
   /// The latest grant, for a weight of 1.
   std::optional<FlowGrant> grant_per_weight;
   /// `choose_first_counter` at the start of the process.

@@ -15,6 +15,9 @@ constexpr Duration kRenewalInterval = 100ms;
 /// The balance covers twice the requests of this time.
 constexpr Duration kPrefetchTime = 20ms;
 
+/// An account that waits for a working ledger gets a receipt within this time.
+constexpr Duration kReceiptTimeout = 2 * kRenewalInterval;
+
 constexpr double kBurstFraction = 1.0 * kLimitBurst / kPolicyWindow;
 
 }  // namespace
@@ -39,6 +42,7 @@ bool LedgerAccount::admit_dispatch(RequestCost cost, size_t completed_count) {
   }
   if (dispatch_pacing_time_ > now) {
     retry_timer_.start_no_later_than(dispatch_pacing_time_);
+    record_throttle(dispatch_pacing_time_);
     return false;
   }
   dispatch_pacing_time_ =
@@ -86,6 +90,25 @@ void LedgerAccount::record_inherited_reply(RequestCost cost) {
   renew_state();
   state_.consumed = state_.consumed + cost;
   schedule_draw(0ms);
+}
+
+Time LedgerAccount::get_throttle_start_time() const {
+  const Time now = loop_.now();
+  return throttle_end_time_ + kReceiptTimeout > now &&
+                 get_outage_start_time() > now - kReceiptTimeout
+             ? throttle_start_time_
+             : Time::max();
+}
+
+Time LedgerAccount::get_outage_start_time() const {
+  return waiting_cost_ ? confirmation_time_ + kReceiptTimeout : Time::max();
+}
+
+void LedgerAccount::record_throttle(Time end_time) {
+  if (get_throttle_start_time() == Time::max()) {
+    throttle_start_time_ = loop_.now();
+  }
+  throttle_end_time_ = std::max(throttle_end_time_, end_time);
 }
 
 void LedgerAccount::renew_state() {
@@ -159,7 +182,9 @@ void LedgerAccount::send_draw() {
                                       ? min_request + subtract_saturating(prefetch, balance)
                                       : RequestCost{};
   const RequestCost unread_cost = get_unread_cost_();
-  state_.is_requesting = !covers_cost({}, max_request);
+  if (!std::exchange(state_.is_requesting, !covers_cost({}, max_request))) {
+    state_.request_time = std::max(now, state_.draw_time + 1ns);
+  }
 
   pb::LedgerDraw draw;
   draw.set_ledger_token(limits_.ledger_token);
@@ -169,6 +194,7 @@ void LedgerAccount::send_draw() {
   draw.set_send_time_ns(state_.draw_time.time_since_epoch() / 1ns);
   *draw.mutable_rates() = encode_tokens(limits_.rates);
   draw.set_revision(limits_.revision);
+  *draw.mutable_signed_rates() = limits_.signed_rates;
   *draw.mutable_granted() =
       encode_tokens(compute_maximum(state_.granted, state_.consumed + state_.released));
   *draw.mutable_consumed() = encode_tokens(state_.consumed);
@@ -221,10 +247,20 @@ void LedgerAccount::handle_receipt(ServerId server, const pb::LedgerReceipt& rec
     // The other members record the grant from the next draw.
     schedule_draw(0ms);
   }
+  if (server == state_.primary) {
+    is_history_unknown_ = receipt.history().unknown_ms() > 0;
+    if (state_.is_requesting && send_time >= state_.request_time && !is_history_unknown_) {
+      record_throttle(loop_.now());
+    }
+  }
   Confirmation common = member->second;
   for (const auto& [id, confirmation] : state_.members) {
     common = {std::min(common.send_time, confirmation.send_time),
               compute_minimum(common.granted, confirmation.granted)};
+  }
+  if (common.send_time > state_.confirmed_time && !is_history_unknown_) {
+    state_.confirmed_time = common.send_time;
+    confirmation_time_ = loop_.now();
   }
   state_.expiry = std::max(state_.expiry, common.send_time + kAccountLease);
   if (waiting_cost_ && (is_paid || !covers_cost(state_.usable, common.granted))) {

@@ -15,6 +15,7 @@ struct SharedLimits {
   std::string ledger_token;
   RequestCost rates;
   uint64_t revision = 0;
+  pb::SignedRates signed_rates;
 };
 
 class LedgerAccount {
@@ -44,6 +45,12 @@ class LedgerAccount {
   /// See `LimitGate::record_inherited_reply`.
   void record_inherited_reply(RequestCost cost);
 
+  /// Returns since when the policy's limits have held the disk back, or `Time::max()` if a refused
+  /// request only waits for the servers.
+  Time get_throttle_start_time() const;
+  /// While a reply waits, returns since when the ledger has not worked. Otherwise `Time::max()`.
+  Time get_outage_start_time() const;
+
  private:
   /// What one member has confirmed in the present group epoch.
   struct Confirmation {
@@ -69,6 +76,10 @@ class LedgerAccount {
     Time draw_time = Time::min();
     /// The latest draw has asked for tokens, and no grant has followed.
     bool is_requesting = false;
+    /// The `draw_time` of the first draw that has asked for them.
+    Time request_time;
+    /// The `draw_time` of the draw behind `confirmation_time_`.
+    Time confirmed_time = Time::min();
   };
 
   /// Returns what is left of `total`, which is `granted` or `usable`.
@@ -80,6 +91,8 @@ class LedgerAccount {
   /// Returns the balance that the recent requests are expected to need.
   RequestCost compute_prefetch() const;
   void request_prefetch();
+  /// Records that the limits hold a request back until `end_time` at least.
+  void record_throttle(Time end_time);
   void schedule_draw(Duration max_delay);
   /// Returns false if the policy's group is unknown or has no member.
   bool update_members();
@@ -99,6 +112,13 @@ class LedgerAccount {
   Time wait_start_time_;
   Time dispatch_pacing_time_ = Time::min();
   bool is_dispatch_refused_ = false;
+  /// The primary lacks the window, so it grants nothing.
+  bool is_history_unknown_ = false;
+  /// The latest receipt that completed the confirmation of a draw, without `is_history_unknown_`.
+  Time confirmation_time_ = Time::min();
+  /// Of the latest series of `record_throttle`.
+  Time throttle_start_time_;
+  Time throttle_end_time_ = Time::min();
   /// Of the latest dispatch or reply.
   Time activity_time_ = Time::min();
   DecayingSum recent_units_;

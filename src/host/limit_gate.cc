@@ -28,9 +28,13 @@ LimitGate::LimitGate(EventLoop& loop, StateStore& store, LedgerLink& ledger_link
       delivery_timer_(loop, [this] { check_deliveries(); }) {}
 
 void LimitGate::set_shared_limits(SharedLimits limits) {
+  const bool is_same_ledger = limits.ledger_token == (account_ ? account_->get_ledger_token() : "");
+  if (!is_same_ledger && is_limited()) {
+    enforce_limiter();
+  }
   if (limits.ledger_token.empty()) {
     account_.reset();
-  } else if (account_ && account_->get_ledger_token() == limits.ledger_token) {
+  } else if (is_same_ledger) {
     account_->set_limits(std::move(limits));
   } else {
     account_.emplace(
@@ -38,6 +42,20 @@ void LimitGate::set_shared_limits(SharedLimits limits) {
         retry_timer_);
   }
   retry_timer_.start_soon();
+}
+
+void LimitGate::enforce_limiter() {
+  enforcement_timer_.start_after(kLedgerWindow + kAccountLifetime);
+  lead_bound_.ensure_covers(compute_lead());
+}
+
+Time LimitGate::get_throttle_start_time() const {
+  if (!account_) {
+    return is_limited() ? Time::min() : Time::max();
+  }
+  return has_own_limits() && refusal_end_time_ + kLimitBurst > loop_.now()
+             ? Time::min()
+             : account_->get_throttle_start_time();
 }
 
 double LimitGate::get_fraction(RequestCost cost) const {
@@ -50,7 +68,9 @@ void LimitGate::restart(Duration lead) {
   limiter_.restart(lead, now);
   start_time_ = wait_end_time_ = now + lead;
   known_start_time_ = start_time_;
-  lead_bound_.start_countdown(lead);
+  if (!account_ || has_own_limits()) {
+    lead_bound_.start_countdown(lead);
+  }
 }
 
 void LimitGate::assume_lead(Duration lead) {
@@ -126,8 +146,15 @@ pb::FlowReport::Throttle LimitGate::admit_request(Limiter::Stage stage, RequestC
   if (has_own_limits()) {
     known_start_time_ = is_reply ? std::nullopt : known_start_time_;
     limiter_.charge(stage, cost, loop_.now());
+  } else if (is_reply && account_) {
+    count_reply(cost);
   }
   return pb::FlowReport::THROTTLE_NONE;
+}
+
+void LimitGate::count_reply(RequestCost cost) {
+  known_start_time_.reset();
+  limiter_.postpone_replies(cost, loop_.now() - 2 * kLedgerWindow, loop_.now());
 }
 
 void LimitGate::cancel_reply_wait() {
@@ -151,6 +178,7 @@ pb::FlowReport::Throttle LimitGate::check_limiter(Limiter::Stage stage, RequestC
   }
   if (release.time > now) {
     wait_end_time_ = is_reply ? std::max(wait_end_time_, release.time) : wait_end_time_;
+    refusal_end_time_ = std::max(refusal_end_time_, release.time);
     retry_timer_.start_no_later_than(release.time);
     return release.is_bandwidth_bound ? pb::FlowReport::THROTTLE_BANDWIDTH
                                       : pb::FlowReport::THROTTLE_LIMIT;
@@ -198,9 +226,7 @@ void LimitGate::record_reply(frontend::Client& client, RequestCost cost) {
 }
 
 void LimitGate::record_inherited_reply(frontend::Client& client, RequestCost cost) {
-  const Time now = loop_.now();
-  known_start_time_.reset();
-  limiter_.postpone_replies(cost, now - 2 * kLedgerWindow, now);
+  count_reply(cost);
   if (account_) {
     account_->record_inherited_reply(cost);
   }
@@ -254,7 +280,9 @@ void LimitGate::postpone_unseen_replies(Delivery& delivery, Time now) {
   for (Reply& reply : delivery.unseen_replies) {
     limiter_.postpone_replies(reply.cost, std::exchange(reply.time, now), now);
   }
-  lead_bound_.ensure_covers(limiter_.compute_lead(now));
+  if (has_own_limits()) {
+    lead_bound_.ensure_covers(limiter_.compute_lead(now));
+  }
 }
 
 void LimitGate::check_delivery(Delivery& delivery) {
@@ -284,7 +312,8 @@ void LimitGate::check_deliveries() {
     }
   }
   const RequestCost unread_cost = get_unread_cost();
-  const bool is_blocked = refused_cost_ && limiter_.get_fraction(*refused_cost_) <= 1 &&
+  const bool is_blocked = has_own_limits() && refused_cost_ &&
+                          limiter_.get_fraction(*refused_cost_) <= 1 &&
                           limiter_.get_fraction(unread_cost + *refused_cost_) > 1;
   // A recall removes its own entry.
   for (auto next = deliveries_.begin(); next != deliveries_.end();) {

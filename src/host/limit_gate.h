@@ -1,6 +1,7 @@
 // Connects one disk's limiter to the clock, the state file and the client's sockets, so that the
 // limit also holds across crashes and pauses (journal/limiter.md). A disk of an aggregated policy
-// has a ledger account instead of the limiter.
+// has a ledger account. Its limiter still counts every reply, and is enforced whenever the ledger
+// lacks a part of the window.
 #pragma once
 
 #include <deque>
@@ -20,11 +21,22 @@ class LimitGate {
   LimitGate(EventLoop& loop, StateStore& store, LedgerLink& ledger_link, Timer& retry_timer);
 
   void set_limits(const Limits& limits) { limiter_.set_limits(limits, loop_.now()); }
-  /// These apply besides the others. An empty `ledger_token` means none.
+  /// An empty `ledger_token` means none. Call it before `set_limits` for the same policy.
   void set_shared_limits(SharedLimits limits);
-  /// Returns true if the limiter has a limit. Only such a one depends on the disk's earlier owners.
-  bool has_own_limits() const { return limiter_.is_limited(); }
-  bool is_limited() const { return has_own_limits() || account_; }
+  /// Declares that the ledger, if any, does not know the replies so far.
+  void enforce_limiter();
+  /// Returns true if the limiter has a limit and is enforced. Only then does a reply depend on the
+  /// disk's earlier owners.
+  bool has_own_limits() const {
+    return is_limited() && (!account_ || enforcement_timer_.is_pending());
+  }
+  bool is_limited() const { return limiter_.is_limited(); }
+  /// Returns since when a refusal has meant that a limit is exhausted, or `Time::max()`.
+  Time get_throttle_start_time() const;
+  /// See `LedgerAccount`.
+  Time get_outage_start_time() const {
+    return account_ ? account_->get_outage_start_time() : Time::max();
+  }
   double get_fraction(RequestCost cost) const;
   /// Empties the budgets, and admits nothing for `lead`.
   void restart(Duration lead);
@@ -33,7 +45,7 @@ class LimitGate {
   /// Replaces the assumed leads since `restart` by the predecessor's `lead`. Ends a suspension.
   void correct_lead(Duration lead);
   /// Returns the end of the delay that `restart` imposed.
-  Time get_start_time() const { return start_time_; }
+  Time get_start_time() const { return has_own_limits() ? start_time_ : Time{}; }
 
   /// While set, a limited disk sends no reply.
   void set_suspended(bool is_suspended);
@@ -99,6 +111,8 @@ class LimitGate {
   /// Like `admit_request`, for the limiter and without the charge.
   pb::FlowReport::Throttle check_limiter(Limiter::Stage stage, RequestCost cost, Time arrival_time,
                                          Time dispatch_time);
+  /// Adds a reply to the limiter's window, which has not admitted it.
+  void count_reply(RequestCost cost);
   /// Returns true if a tight budget has held a reply back since the oldest unseen one. It then
   /// has no room for a single late timestamp.
   bool is_budget_exhausted(const Delivery& delivery) const;
@@ -123,6 +137,8 @@ class LimitGate {
   std::optional<Time> known_start_time_;
   /// The end of the latest wait that the limiter imposed on replies.
   Time wait_end_time_;
+  /// The limiter has refused a request until this time.
+  Time refusal_end_time_ = Time::min();
   /// Of the latest reply at the limiter, if that refused it.
   std::optional<RequestCost> refused_cost_;
   /// By client ID.
@@ -133,6 +149,8 @@ class LimitGate {
   Time read_time_;
   Time next_confirmation_time_;
   Timer delivery_timer_;
+  /// Pending while the limiter applies beside the ledger.
+  Timer enforcement_timer_{loop_, [this] { retry_timer_.start_soon(); }};
 };
 
 }  // namespace flowdisk::host

@@ -1,6 +1,7 @@
 #include "host/reservation_sharing.h"
 
 #include "base/checksum.h"
+#include "qos/control_periods.h"
 
 namespace flowdisk::host {
 namespace {
@@ -26,6 +27,10 @@ std::optional<ServerId> choose_server(const pb::ClusterMap& map, const std::stri
 ReservationSharing::ReservationSharing(HostContext& context, const DiskTable& disks)
     : context_(context), disks_(disks) {
   context.pool.set_demands_callback(std::bind_front(&ReservationSharing::handle_reply, this));
+  context.request_share_increase = [this](DiskId disk) {
+    rising_disks_.insert(disk);
+    raise_timer_.start_no_later_than(std::max(context_.loop.now(), next_raise_time_));
+  };
 }
 
 void ReservationSharing::handle_attachments_changed() {
@@ -57,6 +62,7 @@ bool ReservationSharing::measure_demands() {
   const Time start_time = std::exchange(round_time_, context_.loop.now());
   for (auto& [token, policy] : policies_) {
     policy.demands.clear();
+    policy.is_unsent = true;
   }
   bool has_members = false;
   for (const auto& [id, disk] : disks_.get_disks()) {
@@ -66,20 +72,45 @@ bool ReservationSharing::measure_demands() {
     }
     has_members = true;
     if (const double demand = disk->take_demand(start_time); demand > 0) {
-      Policy& policy = policies_[shared.policy_token()];
-      policy.reservation = static_cast<double>(shared.reservation());
-      policy.demands[id] = demand;
+      record_demand(*disk, demand);
     } else {
-      disk->set_reservation_share(0);
+      disk->set_reservation_share(0, /*can_rise=*/true);
     }
   }
   return has_members;
 }
 
+void ReservationSharing::raise_demands() {
+  next_raise_time_ = context_.loop.now() + kUpdateInterval;
+  for (const DiskId id : std::exchange(rising_disks_, {})) {
+    if (const auto entry = disks_.get_disks().find(id); entry != disks_.get_disks().end()) {
+      record_demand(*entry->second, entry->second->compute_pending_demand(kRoundInterval));
+    }
+  }
+  send_demands();
+}
+
+void ReservationSharing::record_demand(const AttachedDisk& disk, double demand) {
+  const pb::SharedReservation& shared = disk.get_attachment().shared_reservation();
+  if (shared.reservation() == 0) {
+    return;
+  }
+  Policy& policy = policies_[shared.policy_token()];
+  policy.reservation = static_cast<double>(shared.reservation());
+  if (double& recorded = policy.demands[disk.get_attachment().disk()]; demand > recorded) {
+    recorded = demand;
+    policy.waiting_disks.insert(disk.get_attachment().disk());
+    policy.is_unsent = true;
+  }
+}
+
 void ReservationSharing::send_demands() {
   const pb::ClusterMap* map = context_.pool.get_map();
   std::map<ServerId, pb::PolicyDemands> messages;
-  for (const auto& [token, policy] : policies_) {
+  for (auto& [token, policy] : policies_) {
+    if (!std::exchange(policy.is_unsent, false)) {
+      continue;
+    }
     if (const auto server = map != nullptr ? choose_server(*map, token) : std::nullopt) {
       const DemandSummary summary = policy.compute_division().summary;
       pb::PolicyDemand& demand = *messages[*server].add_policies();
@@ -104,16 +135,18 @@ void ReservationSharing::handle_reply(const pb::PolicyDemands& reply) {
   }
 }
 
-void ReservationSharing::apply_shares(const Policy& policy) {
+void ReservationSharing::apply_shares(Policy& policy) {
   // Lets a satisfied disk vary its rate. What it uses is deducted from the others a round later.
   constexpr double kHeadroom = 1.25;
   const ReservationDivision division = policy.compute_division();
-  for (const auto& [id, demand] : policy.demands) {
-    if (const auto entry = disks_.get_disks().find(id); entry != disks_.get_disks().end()) {
+  for (const DiskId id : std::exchange(policy.waiting_disks, {})) {
+    const auto entry = disks_.get_disks().find(id);
+    if (entry != disks_.get_disks().end() && policy.demands.contains(id)) {
       AttachedDisk& disk = *entry->second;
+      const double demand = kHeadroom * policy.demands.at(id);
       disk.set_reservation_share(
-          disk.clamp_to_limit(std::min(division.fair_share, kHeadroom * demand)) +
-          division.spare_share);
+          disk.clamp_to_limit(std::min(division.fair_share, demand)) + division.spare_share,
+          /*can_rise=*/demand + division.spare_share < division.fair_share);
     }
   }
 }

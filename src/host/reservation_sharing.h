@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "host/disk_table.h"
 #include "qos/reservation_division.h"
@@ -23,6 +24,9 @@ class ReservationSharing {
     std::map<DiskId, double> demands;
     /// From the server's latest answer.
     DemandSummary other_hosts;
+    /// The disks whose shares the next answer sets.
+    std::set<DiskId> waiting_disks;
+    bool is_unsent = false;
 
     ReservationDivision compute_division() const;
   };
@@ -30,15 +34,22 @@ class ReservationSharing {
   void run_round();
   /// Returns false if no disk has a shared reservation.
   bool measure_demands();
+  /// Raises the demands of `rising_disks_`, and sends them before the next round.
+  void raise_demands();
+  void record_demand(const AttachedDisk& disk, double demand);
   void send_demands();
   void handle_reply(const pb::PolicyDemands& reply);
-  void apply_shares(const Policy& policy);
+  void apply_shares(Policy& policy);
 
   HostContext& context_;
   const DiskTable& disks_;
   /// By policy token. Only those with an active disk.
   std::map<std::string, Policy> policies_;
   Time round_time_;
+  /// These have called `HostContext::request_share_increase`.
+  std::set<DiskId> rising_disks_;
+  Time next_raise_time_;
+  Timer raise_timer_{context_.loop, [this] { raise_demands(); }};
   Timer timer_{context_.loop, [this] { run_round(); }};
 };
 

@@ -57,6 +57,13 @@ std::string compute_policy_token(std::string_view secret, std::string_view polic
   return sign_claim(secret, fmt::format("policy-v1:{}", policy_name));
 }
 
+std::string compute_rates_signature(std::string_view secret, std::string_view ledger_token,
+                                    const pb::SignedRates& rates) {
+  return sign_claim(secret,
+                    fmt::format("rates-v1:{}:{}:{}:{}", rates.revision(), rates.rates().units(),
+                                rates.rates().bytes(), ledger_token));
+}
+
 bool are_tokens_equal(std::string_view token, std::string_view expected) {
   return token.size() == expected.size() &&
          CRYPTO_memcmp(token.data(), expected.data(), expected.size()) == 0;

@@ -5,6 +5,7 @@
 
 #include "base/types.h"
 #include "protocol/layers.pb.h"
+#include "protocol/ledger.pb.h"
 
 namespace flowdisk {
 
@@ -25,6 +26,9 @@ std::string compute_event_token(std::string_view secret, DiskId disk, std::strin
 std::string compute_migration_token(std::string_view secret, std::string_view record);
 /// Returns the identifier of an aggregated policy that only a holder of `secret` can derive.
 std::string compute_policy_token(std::string_view secret, std::string_view policy_name);
+/// Returns `pb::SignedRates::signature` for the other fields of `rates`.
+std::string compute_rates_signature(std::string_view secret, std::string_view ledger_token,
+                                    const pb::SignedRates& rates);
 /// Compares in constant time.
 bool are_tokens_equal(std::string_view token, std::string_view expected);
 

@@ -56,10 +56,6 @@ void LimitLedger::apply_draw(const pb::LedgerDraw& draw, bool is_primary, Time n
       dequeue_request(queue_.begin()->account);
     }
   }
-  if (draw.revision() >= revision_) {
-    revision_ = draw.revision();
-    rates_ = decode_tokens(draw.rates());
-  }
   if (is_new) {
     // The other members of the group have charged the earlier replies.
     account.charged =

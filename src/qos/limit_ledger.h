@@ -19,6 +19,8 @@ class LimitLedger {
  public:
   using AccountId = uint64_t;
 
+  /// Per second.
+  void set_rates(RequestCost rates) { rates_ = rates; }
   /// Records `draw`, unless a later one of its account has arrived. Queues its request only if
   /// `is_primary`.
   void apply_draw(const pb::LedgerDraw& draw, bool is_primary, Time now);
@@ -113,7 +115,6 @@ class LimitLedger {
   void expire_charges(Time now);
 
   RequestCost rates_;
-  uint64_t revision_ = 0;
   Epoch group_epoch_ = 0;
   Time unknown_end_time_ = Time::min();
   bool has_adopted_history_ = false;

@@ -1,9 +1,11 @@
 // The ledger of an aggregated limit, measured at the clients with every manager down.
 #include <gmock/gmock.h>
 
+#include "base/checksum.h"
 #include "check/limits.h"
 #include "placement/ledger_group.h"
 #include "protocol/attachment_token.h"
+#include "protocol/host_state.pb.h"
 #include "simulation/host_support.h"
 #include "simulation/open_bug.h"
 
@@ -304,6 +306,106 @@ TEST(LimitLedger, TwoRestartsOfAllMembersStallForOneWait) {
   const double stall = LedgerPool::measure_stall(pool.get_disk(0), {start, pool.get_seconds()});
   EXPECT_LT(stall, 13);
   expect_unless_open_bug("FAIL-31", stall, testing::Lt(10));
+}
+
+nlohmann::json diagnose_first_disk(SimCluster& cluster) {
+  return call_api_checked(cluster, "GET", "/v1/disks/disk-0/diagnosis");
+}
+
+TEST(LimitLedger, ReportsAnOutageAsAWaitForTheServers) {
+  LedgerPool pool(5000, 1);
+  pool.get_disk(0).start_workload({.rate = 5, .write_share = 0});
+  pool.run_for(6s);
+  EXPECT_NE(diagnose_first_disk(pool).at("bottleneck"), "limit");
+  for (ServerNode* server : pool.get_servers()) {
+    server->frame_filter = [](const Identity&, const Frame& frame) {
+      pb::ClientMessage message;
+      return frame.type == MessageType::kClient && frame.parse(message) && message.has_ledger()
+                 ? kDropFrame
+                 : kDeliverFrame;
+    };
+  }
+  pool.run_for(12s);
+  const nlohmann::json diagnosis = diagnose_first_disk(pool);
+  EXPECT_EQ(diagnosis.at("bottleneck"), "stalled");
+  EXPECT_NE(diagnosis.at("flow").at("reason"), "limit");
+  EXPECT_NEAR(diagnosis.at("flow").at("wait_seconds"), 11.5, 0.6);
+  EXPECT_EQ(call_api_checked(pool, "GET", "/v1/status").at("stalled_flows"), 1);
+  for (ServerNode* server : pool.get_servers()) {
+    server->frame_filter = nullptr;
+  }
+  pool.run_for(4s);
+  EXPECT_NE(diagnose_first_disk(pool).at("bottleneck"), "limit");
+}
+
+TEST(LimitLedger, ReportsTheWaitOfANewLedgerAsOneForTheServers) {
+  LedgerPool pool(5000, 1);
+  pool.get_disk(0).start_workload({.rate = 5, .write_share = 0});
+  pool.run_for(2s);
+  for (ServerNode* server : pool.get_servers()) {
+    server->restart();
+  }
+  pool.run_for(5s);
+  const nlohmann::json flow = diagnose_first_disk(pool).at("flow");
+  EXPECT_NE(flow.at("reason"), "limit");
+  EXPECT_GT(flow.at("wait_seconds"), 4);
+}
+
+TEST(LimitLedger, ReportsAnExhaustedLimitAsNoWaitForTheServers) {
+  for (const uint64_t bytes : {kSectorBytes, kMiB}) {
+    LedgerPool pool(200, 4);
+    pool.start_all_disks({.queue_depth = 1, .write_share = 0, .sizes = {{bytes}}});
+    pool.run_for(10s);
+    for (int sample = 0; sample < 10; ++sample) {
+      pool.run_for(700ms);
+      const nlohmann::json diagnosis = diagnose_first_disk(pool);
+      EXPECT_EQ(diagnosis.at("bottleneck"), "limit");
+      EXPECT_EQ(diagnosis.at("flow").at("reason"), "limit");
+      EXPECT_LT(diagnosis.at("flow").at("wait_seconds"), 0.1);
+    }
+  }
+}
+
+/// The parameters are the limit that host-0 states, and whether it keeps the manager's signature.
+class ForgedRates : public testing::TestWithParam<std::tuple<uint64_t, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(LimitLedger, ForgedRates,
+                         testing::Combine(testing::Values(1, 100'000), testing::Bool()));
+
+TEST_P(ForgedRates, ChangeNoLimitOfAnotherHost) {
+  const auto [limit, keeps_signature] = GetParam();
+  LedgerPool pool(500, 3, {.host_count = 2});
+  SimDisk& other = pool.add_disk({.host = 1, .policy = "tenant"});
+  pool.get_disk(1).start_workload(kSectorReads);
+  other.start_workload(kSectorReads);
+  pool.run_for(1s);
+  HostNode& host = pool.get_host(0);
+  host.crash();
+  pool.get_network().block_both_ways({"host-0", "manager-0"});
+  pb::HostStateFile file;
+  pb::HostState state;
+  ASSERT_TRUE(file.ParseFromString(host.state_file.contents) &&
+              state.ParseFromString(file.state()));
+  pb::Attachment& attachment = *state.mutable_disks(0)->mutable_attachment();
+  attachment.set_revision(UINT64_MAX);
+  attachment.mutable_policy()->set_limit(limit);
+  attachment.mutable_signed_rates()->set_revision(UINT64_MAX);
+  attachment.mutable_signed_rates()->mutable_rates()->set_units(limit);
+  if (!keeps_signature) {
+    attachment.clear_signed_rates();
+  }
+  file.set_state(state.SerializeAsString());
+  file.set_checksum(compute_crc32c(std::as_bytes(std::span(file.state()))));
+  host.state_file.contents = file.SerializeAsString();
+  host.start();
+  for (const size_t index : {0, 2}) {
+    pool.get_disk(index).get_client().submit_request(check::RequestType::kRead, {0, kSectorBytes});
+  }
+  pool.run_for(2s);
+  EXPECT_NEAR(pool.measure_total_rate(pool.run_period(5s)), 495, 5);
+  call_api_checked(pool, "PUT", "/v1/policies/tenant", {{"limit", 300}});
+  pool.run_for(1s);
+  EXPECT_NEAR(pool.measure_total_rate(pool.run_period(5s)), 296, 4);
 }
 
 class RandomLedgerFaults : public testing::TestWithParam<uint64_t> {};

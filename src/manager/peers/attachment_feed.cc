@@ -5,6 +5,7 @@
 #include "manager/catalog/migration_record.h"
 #include "protocol/attachment_token.h"
 #include "protocol/host_state.pb.h"
+#include "qos/ledger_tokens.h"
 #include "qos/rate_budget.h"
 
 namespace flowdisk {
@@ -46,6 +47,7 @@ AttachmentFeed::AttachmentFeed(EventLoop& loop, Catalog& catalog, PeerTable& pee
 
 void AttachmentFeed::handle_disk_changed(const pb::DiskRecord* before,
                                          const pb::DiskRecord* after) {
+  limit_windows_.handle_disk_changed(before, after);
   for (const pb::DiskRecord* disk : {before, after}) {
     if (disk != nullptr) {
       mark_changed(disk->host(), disk->id());
@@ -213,6 +215,11 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   if (catalog_.is_aggregated(disk) && !catalog_.uses_shares(disk) &&
       (attachment.policy().limit() != 0 || attachment.policy().bandwidth_bytes() != 0)) {
     attachment.set_ledger_token(compute_policy_token(secret_, disk.policy_name()));
+    pb::SignedRates& rates = *attachment.mutable_signed_rates();
+    *rates.mutable_rates() =
+        encode_tokens({attachment.policy().limit(), attachment.policy().bandwidth_bytes()});
+    rates.set_revision(attachment.revision());
+    rates.set_signature(compute_rates_signature(secret_, attachment.ledger_token(), rates));
   }
   if (!is_owner || is_held) {
     attachment.set_is_standby(true);
@@ -226,6 +233,9 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   if ((state != nullptr ? state->released_attach_epoch : 0) == get_previous_attach_epoch(disk)) {
     attachment.set_is_predecessor_released(true);
     attachment.set_predecessor_limiter_state(state != nullptr ? state->limiter_state : "");
+  }
+  if (attachment.predecessor_limiter_state().empty()) {
+    attachment.set_predecessor_limiter_state(limit_windows_.find_limiter_state(disk));
   }
 }
 
@@ -278,6 +288,7 @@ void AttachmentFeed::handle_report(const std::string& host,
   }
   for (const pb::AttachmentStatus& status : report.statuses()) {
     if (status.ByteSizeLong() <= kMaxStatusBytes) {
+      limit_windows_.handle_status(host, status);
       handle_status(host, status);
     }
   }

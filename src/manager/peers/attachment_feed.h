@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "manager/catalog/catalog.h"
+#include "manager/peers/limit_window_table.h"
 #include "manager/peers/peer_table.h"
 #include "manager/peers/released_write_table.h"
 #include "manager/pool/upgrade_control.h"
@@ -98,6 +99,7 @@ class AttachmentFeed {
   ReleasedWriteTable& released_writes_;
   const std::string secret_;
   absl::flat_hash_map<DiskId, DiskState> states_;
+  LimitWindowTable limit_windows_{loop_, catalog_};
   /// The attached disks that their owner does not serve.
   DiskIdSet unserved_disks_;
   /// The hosts that got a complete update on their current connection.

@@ -12,7 +12,8 @@ constexpr size_t kMaxTokenBytes = 32;
 
 }  // namespace
 
-LedgerService::LedgerService(EventLoop& loop, const MapReplica& maps) : loop_(loop), maps_(maps) {
+LedgerService::LedgerService(EventLoop& loop, const MapReplica& maps, const AccessControl& access)
+    : loop_(loop), maps_(maps), access_(access) {
   handle_map();
 }
 
@@ -51,6 +52,9 @@ void LedgerService::update_complete_epoch() {
 
 void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& connection,
                                  const pb::LedgerMessage& message) {
+  if (access_.get_secret().empty()) {
+    return;
+  }
   update_complete_epoch();
   const pb::ClusterMap& map = maps_.get_map();
   pb::LedgerMessage answer;
@@ -76,6 +80,7 @@ void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& conne
     if (!is_primary && draw.has_history()) {
       ledger.adopt_history(draw.history(), loop_.now());
     }
+    ledger.set_rates(policy->rates.select_rates(draw, access_.get_secret(), loop_.now()));
     ledger.apply_draw(draw, is_primary, loop_.now());
     grant_requests(*policy, draw.account());
     pb::LedgerReceipt& receipt = *answer.add_receipts() = ledger.make_receipt(draw.account());

@@ -7,7 +7,9 @@
 #include <map>
 
 #include "qos/limit_ledger.h"
+#include "server/limits/policy_rates.h"
 #include "server/membership/map_replica.h"
+#include "server/requests/access_control.h"
 #include "server/requests/inbound_connection.h"
 
 namespace flowdisk {
@@ -17,7 +19,7 @@ class LedgerService {
   /// The draws of further accounts get no answer.
   static constexpr size_t kMaxHostAccountCount = 16384;
 
-  LedgerService(EventLoop& loop, const MapReplica& maps);
+  LedgerService(EventLoop& loop, const MapReplica& maps, const AccessControl& access);
 
   /// Call it after each adopted map.
   void handle_map();
@@ -38,6 +40,7 @@ class LedgerService {
   };
   struct Policy {
     LimitLedger ledger;
+    PolicyRates rates;
     std::map<LimitLedger::AccountId, Owner> owners;
     std::optional<Timer> grant_timer;
     /// `get_process_join_epoch` of the membership that the ledger's history belongs to.
@@ -62,6 +65,7 @@ class LedgerService {
 
   EventLoop& loop_;
   const MapReplica& maps_;
+  const AccessControl& access_;
   /// By ledger token.
   std::map<std::string, Policy> policies_;
   /// By host.

@@ -60,7 +60,7 @@ class ConnectionTable {
   Membership& membership_;
   Forwarder forwarder_;
   PolicyDemandTable policy_demands_{context_.loop};
-  LedgerService ledgers_{context_.loop, context_.maps};
+  LedgerService ledgers_{context_.loop, context_.maps, context_.access};
   std::map<uint64_t, SharedConnection> connections_;
   uint64_t next_id_ = 0;
   uint64_t activity_count_ = 0;

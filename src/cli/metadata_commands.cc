@@ -6,6 +6,7 @@
 #include "config/certificate_authority.h"
 #include "config/failure.h"
 #include "linux/network/socket_network.h"
+#include "manager/catalog/catalog_keys.h"
 #include "manager/catalog/metadata_restore.h"
 #include "metadata/etcd_store.h"
 #include "node/etcd_membership.h"
@@ -206,12 +207,26 @@ uint64_t read_backup_pool_id(const Path& path) try {
   return 0;
 }
 
+/// Returns an empty string unless a node has seen later metadata than `entries`.
+std::string extract_outdated_reason(const std::vector<MetadataEntry>& entries) {
+  const auto entry = std::ranges::find(entries, kLeaderKey, &MetadataEntry::key);
+  pb::LeaderRecord leader;
+  return entry != entries.end() && leader.ParseFromString(entry->value) ? leader.outdated_reason()
+                                                                        : "";
+}
+
 void back_up_metadata(const Arguments& arguments) {
   const std::vector<MetadataEntry> entries = AdminSession(arguments).read_entries();
   const pb::ClusterMap map = extract_map(entries);
   const Path path = arguments.get_string("FILE");
-  if (const uint64_t pool_id = read_backup_pool_id(path);
-      are_different_pools(pool_id, map.pool_id())) {
+  const uint64_t pool_id = read_backup_pool_id(path);
+  if (const std::string reason = extract_outdated_reason(entries);
+      pool_id != 0 && !reason.empty()) {
+    arguments.fail("FILE", fmt::format("holds a backup that may be newer than etcd's data, because "
+                                       "{}; choose another file",
+                                       reason));
+  }
+  if (are_different_pools(pool_id, map.pool_id())) {
     arguments.fail(
         "FILE",
         fmt::format(
@@ -236,8 +251,8 @@ void restore_metadata(const Arguments& arguments) {
   if (!arguments.contains("--accept-data-loss")) {
     get_or_throw(check_lost_servers(map, lost_servers));
   }
-  const auto entries =
-      get_or_throw(prepare_restore(std::move(backup), {map}, std::chrono::system_clock::now()));
+  const auto entries = get_or_throw(
+      prepare_restore(std::move(backup), {map}, std::chrono::system_clock::now(), lost_servers));
   session.create_entries(entries);
   fmt::print("Restored {} keys at map epoch {}\n", entries.size(), extract_map(entries).epoch());
 }

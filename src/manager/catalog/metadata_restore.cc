@@ -36,11 +36,26 @@ Result<uint32_t> choose_restore_epoch(uint32_t epoch, WallTime now) {
   return static_cast<uint32_t>(result);
 }
 
+/// The lost site may have continued the pool with its own etcd, so its data must never return.
+void declare_store_lost(pb::ServerEntry& entry, Epoch epoch) {
+  entry.set_minimum_saved_epoch(epoch);
+  entry.set_is_up(false);
+  entry.set_down_reason("a restore has declared its store lost");
+  entry.clear_leave_timeout_ms();
+  entry.clear_is_evicted_voluntarily();
+}
+
 /// A host may hold a later map that no server has saved, so every epoch must exceed those of it.
-pb::ClusterMap create_restored_map(const pb::ClusterMap& map, uint32_t restore_epoch) {
+pb::ClusterMap create_restored_map(const pb::ClusterMap& map, uint32_t restore_epoch,
+                                   const std::set<std::string>& lost_servers) {
   pb::ClusterMap next = map;
   next.set_epoch(map.epoch() + kMinEpochIncrease);
   next.set_restore_epoch(restore_epoch);
+  for (const std::string& name : lost_servers) {
+    if (const std::optional<ServerId> server = find_server(next, name)) {
+      declare_store_lost(*next.mutable_servers(static_cast<int>(*server)), next.epoch());
+    }
+  }
   for (pb::Group& group : *next.mutable_groups()) {
     group.set_epoch(next.epoch());
     // A later map may have ended it.
@@ -99,7 +114,8 @@ Result<> restore_retired_disks(EntryMap& values) {
 
 Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> backup,
                                                    const std::vector<pb::ClusterMap>& server_maps,
-                                                   WallTime now) {
+                                                   WallTime now,
+                                                   const std::set<std::string>& lost_servers) {
   EntryMap values;
   for (MetadataEntry& entry : backup) {
     if (entry.key.starts_with(kDeletedDiskPrefix)) {
@@ -141,6 +157,7 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
   leader.set_restore_epoch(*epoch);
   leader.clear_name();
   leader.clear_api_url();
+  leader.clear_outdated_reason();
   leader_value = leader.SerializeAsString();
   // A running server has read later entries, so this empty one ends them, and the others follow it.
   uint64_t space_sequence = make_revision(*epoch, 0);
@@ -170,7 +187,8 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
   for (auto& [key, value] : values) {
     entries.push_back({key, std::move(value)});
   }
-  entries.push_back({std::string(kMapKey), create_restored_map(*map, *epoch).SerializeAsString()});
+  entries.push_back(
+      {std::string(kMapKey), create_restored_map(*map, *epoch, lost_servers).SerializeAsString()});
   return entries;
 }
 

@@ -23,9 +23,11 @@ inline constexpr std::string_view kMetadataPrefixEnd = "/flowdisk0";
 /// `server_maps`, which must hold the answer of every server that still has its store. New attach
 /// epochs, disk revisions, leader epochs and revocation sequence numbers continue far above any
 /// value in use. Existing sessions continue, and `RestoreReconciler` learns of them from the hosts.
+/// The `lost_servers` are down in the map, and can return only with a blank store.
 Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> backup,
                                                    const std::vector<pb::ClusterMap>& server_maps,
-                                                   WallTime now);
+                                                   WallTime now,
+                                                   const std::set<std::string>& lost_servers = {});
 
 /// Fails if `lost_servers` may have acknowledged writes under a later map than `map`, which is the
 /// newest of the other servers.

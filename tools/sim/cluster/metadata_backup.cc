@@ -17,11 +17,12 @@ void erase_metadata(SimCluster& cluster) {
 }
 
 Result<> restore_metadata(SimCluster& cluster, std::vector<MetadataEntry> backup,
-                          const pb::ClusterMap& server_map) {
+                          const pb::ClusterMap& server_map,
+                          const std::set<std::string>& lost_servers) {
   if (const std::vector<MetadataEntry> entries = read_metadata(cluster); !entries.empty()) {
     return make_error(ErrorCode::kConflict, "the store has the key {}", entries.front().key);
   }
-  const auto entries = prepare_restore(std::move(backup), {server_map}, WallTime{});
+  const auto entries = prepare_restore(std::move(backup), {server_map}, WallTime{}, lost_servers);
   FLOWDISK_RETURN_IF_ERROR(entries);
   for (const MetadataEntry& entry : *entries) {
     FLOWDISK_RETURN_IF_ERROR(

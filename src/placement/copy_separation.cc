@@ -6,6 +6,7 @@
 #include "placement/home_assignment.h"
 #include "placement/machines.h"
 #include "placement/map_transitions.h"
+#include "placement/partition.h"
 
 namespace flowdisk {
 namespace {
@@ -55,6 +56,7 @@ std::optional<pb::ClusterMap> separate_copies(const pb::ClusterMap& map,
       const pb::ServerEntry& entry = map.servers(server);
       return entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE &&
              !entry.is_short_of_space() && !share_machine(map, partner, server) &&
+             !is_partitioned_from_group(map, group, server) &&
              spaces[server].needed_bytes + group_bytes <
                  kMaxReceiverShare * spaces[server].capacity_bytes;
     });

@@ -61,18 +61,35 @@ bool loses_machine(const pb::ClusterMap& map, const pb::Group& group, Overlap ov
   return overlap >= Overlap::kMachine && !is_on_one_machine(map, group);
 }
 
-/// Removes the members that depart or are not home servers, and that two complete copies do not
-/// need. Requires that all members are up.
+/// Returns true for a draining member that a substitute replaces, because no home server will.
+bool is_drained_to_substitute(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
+  return map.servers(server).mode() == pb::ServerEntry::DRAINING && lacks_home_server(map, group);
+}
+
+/// Returns true for a member that leaves once two others are complete, home servers or not.
+bool needs_replacement(const pb::ClusterMap& map, GroupId index, ServerId server) {
+  return is_departing_from(map, index, server) ||
+         is_drained_to_substitute(map, map.groups(static_cast<int>(index)), server);
+}
+
+bool has_drain_to_substitute(const pb::ClusterMap& map, const pb::Group& group) {
+  return std::ranges::any_of(group.members(), [&](const pb::Member& member) {
+    return is_drained_to_substitute(map, group, member.server());
+  });
+}
+
+/// Removes the members that need a replacement or are not home servers, and that two complete
+/// copies do not need. Requires that all members are up.
 void remove_surplus_members(const pb::ClusterMap& map, GroupId index, pb::Group& group) {
   const auto is_lasting_copy = [&](const pb::Member& member) {
     return member.state() == pb::Member::COMPLETE &&
-           !is_departing_from(map, index, member.server());
+           !needs_replacement(map, index, member.server());
   };
   if (std::ranges::count_if(group.members(), is_lasting_copy) < 2) {
     return;
   }
   for (const ServerId server : list_members(group)) {
-    if (is_departing_from(map, index, server) &&
+    if (needs_replacement(map, index, server) &&
         !loses_machine(map, group, find_least_overlap(map, group, server))) {
       remove_members(group, [&](const pb::Member& member) { return member.server() == server; });
     }
@@ -96,8 +113,12 @@ void remove_surplus_members(const pb::ClusterMap& map, GroupId index, pb::Group&
 void remove_leaving_partial_copies(const pb::ClusterMap& map, pb::Group& group) {
   for (const ServerId server : list_members(group)) {
     const pb::Member* member = find_member(group, server);
+    const bool is_optional = !is_home_server(group, server) &&
+                             has_drain_to_substitute(map, group) &&
+                             count_live_copies(map, group) >= 2;
     if (map.servers(server).is_short_of_space() && !is_full_copy(*member) &&
-        !is_staying_member(map, group, server) && member != find_successor(group)) {
+        (is_optional || !is_staying_member(map, group, server)) &&
+        member != find_successor(group)) {
       remove_member(map, group, server);
     }
   }
@@ -171,23 +192,29 @@ void update_members(const pb::ClusterMap& map, GroupId index, pb::Group& group) 
   remove_leaving_partial_copies(map, group);
   remove_partitioned_partial_copies(map, group);
   add_home_servers(map, index, group);
+  add_restarted_substitute(map, group);
   remove_relieved_substitutes(map, group);
 }
 
-/// Adds a member beside a departing one, once the group's only other member is complete.
+/// Adds a member beside one that needs a replacement, once the group's only other member is
+/// complete.
 void add_replacement(const pb::ClusterMap& map, GroupId index, pb::Group& group,
                      PlacementLoad& load) {
   std::vector<ServerId> others = list_members(group);
-  std::erase_if(others, [&](ServerId server) { return is_departing_from(map, index, server); });
+  std::erase_if(others, [&](ServerId server) { return needs_replacement(map, index, server); });
+  const bool is_drain = has_drain_to_substitute(map, group);
+  if (others.empty() && is_drain) {
+    // The members are replaced one after the other.
+    others.push_back(group.members(0).server());
+  }
   if (others.size() != 1 || find_member(group, others[0])->state() != pb::Member::COMPLETE) {
     return;
   }
   const std::optional<ServerId> replacement = load.choose_partner(others[0], [&](ServerId server) {
     const pb::ServerEntry& entry = map.servers(server);
     return entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE && !is_departing(entry) &&
-           std::ranges::none_of(group.members(), [&](const pb::Member& member) {
-             return are_partitioned(map, member.server(), server);
-           });
+           !(is_drain && entry.is_short_of_space()) &&
+           !is_partitioned_from_group(map, group, server);
   });
   if (replacement && !loses_machine(map, group, get_overlap(map, others[0], *replacement))) {
     load.add_group(list_members(group), -1);

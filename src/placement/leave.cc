@@ -8,6 +8,7 @@
 #include "placement/merge.h"
 #include "placement/partition.h"
 #include "placement/pool_version.h"
+#include "placement/server_stop.h"
 #include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
@@ -53,7 +54,23 @@ bool has_absent_server_returned(const pb::Group& group) {
   return member != nullptr && is_full_copy(*member);
 }
 
+/// A slow substitute departs from all its groups, and has none to return to.
+bool can_return_to_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
+  const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+  return is_home_server(group, server) ||
+         (is_restarting(entry) && entry.mode() == pb::ServerEntry::ACTIVE &&
+          lacks_home_server(map, group));
+}
+
 }  // namespace
+
+bool lacks_home_server(const pb::ClusterMap& map, const pb::Group& group) {
+  return std::ranges::any_of(group.home_servers(), [&](ServerId home) {
+    const pb::ServerEntry& entry = map.servers(static_cast<int>(home));
+    return !is_on_leave(entry) &&
+           (!entry.is_up() || is_departing(entry) || is_partitioned_from_group(map, group, home));
+  });
+}
 
 uint32_t count_served_quarters(const pb::ServerEntry& entry) {
   if (!is_departing(entry)) {
@@ -108,26 +125,15 @@ Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
   const auto is_leaving = [&](ServerId other) {
     return other == server || std::ranges::count(unavailable_servers, other) > 0;
   };
-  const auto is_staying = [&](ServerId other) {
-    return map.servers(static_cast<int>(other)).is_up() && !is_leaving(other);
-  };
   const std::string& name = map.servers(static_cast<int>(server)).name();
-  if (std::ranges::count_if(
-          std::views::iota(ServerId{0}, static_cast<ServerId>(map.servers_size())), is_staying) <
-      2) {
-    return make_error(ErrorCode::kConflict,
-                      "without server '{}', writes would have no second server", name);
+  // Only the groups of `server` count, and the others' servers may be down already.
+  pb::ClusterMap observed = map;
+  for (const ServerId other : unavailable_servers) {
+    observed.mutable_servers(static_cast<int>(other))->set_is_up(false);
   }
-  const auto is_staying_copy = [&](const pb::Member& member) {
-    return member.state() == pb::Member::COMPLETE && is_staying(member.server());
-  };
-  for (int index = 0; index < map.groups_size(); ++index) {
-    const pb::Group& group = map.groups(index);
-    if (find_member(group, server) != nullptr &&
-        std::ranges::none_of(group.members(), is_staying_copy)) {
-      return make_error(ErrorCode::kConflict,
-                        "without server '{}', group {} would have no complete copy", name, index);
-    }
+  if (const Result<> stopped = check_stop(observed, {&server, 1}); !stopped) {
+    return make_error(ErrorCode::kConflict, "without server '{}', {}", name,
+                      stopped.error().message);
   }
   if (!is_within_leave_limit(map, is_leaving)) {
     return make_error(ErrorCode::kConflict,
@@ -184,11 +190,21 @@ void remove_members_on_leave(const pb::ClusterMap& map, GroupId index, pb::Group
     if (is_on_leave(entry) && (!entry.is_up() || (is_departing_from(map, index, server) &&
                                                   can_leave_group(map, group, server)))) {
       remove_member(map, group, server);
-      if (is_home_server(group, server) &&
+      if (can_return_to_group(map, group, server) &&
           (!group.has_absent_server() || has_absent_server_returned(group))) {
         group.set_absent_server(server);
       }
     }
+  }
+}
+
+void add_restarted_substitute(const pb::ClusterMap& map, pb::Group& group) {
+  const ServerId server = group.absent_server();
+  if (group.has_absent_server() && !is_home_server(group, server) &&
+      map.servers(static_cast<int>(server)).mode() == pb::ServerEntry::ACTIVE &&
+      lacks_home_server(map, group) && count_live_copies(map, group) < 2 &&
+      !is_partitioned_from_group(map, group, server)) {
+    add_backfilling_members(map, group, {server});
   }
 }
 
@@ -207,7 +223,7 @@ bool can_continue_leave(const pb::ClusterMap& map, const pb::Group& group) {
   const auto copy = std::ranges::find_if(group.members(), [&](const pb::Member& member) {
     return is_full_copy(member) && map.servers(static_cast<int>(member.server())).is_up();
   });
-  return copy != group.members().end() && is_home_server(group, group.absent_server()) &&
+  return copy != group.members().end() && can_return_to_group(map, group, group.absent_server()) &&
          is_on_leave(map.servers(static_cast<int>(group.absent_server()))) &&
          !has_absent_server_returned(group) && has_second_copy(map, group, copy->server());
 }

@@ -45,10 +45,14 @@ inline bool is_on_trial(const pb::ServerEntry& entry) {
 /// Returns true if `server` departs, and group `index` is not among those that it serves by choice.
 bool is_departing_from(const pb::ClusterMap& map, GroupId index, ServerId server);
 
-/// Returns true if `member` takes only the new writes of a home server that is on leave.
+/// Returns true if a home server is out of `group` for an unknown time: it has failed, departs or
+/// is cut off, and is not on leave. Its substitute then stands for it, in a leave and in a drain.
+bool lacks_home_server(const pb::ClusterMap& map, const pb::Group& group);
+
+/// Returns true if `member` takes only the new writes of a server that is on leave.
 inline bool is_copy_deferred(const pb::Group& group, const pb::Member& member) {
-  return group.has_absent_server() && !is_full_copy(member) &&
-         !is_home_server(group, member.server());
+  return group.has_absent_server() && member.server() != group.absent_server() &&
+         !is_full_copy(member) && !is_home_server(group, member.server());
 }
 
 /// Returns true if the pool can afford that the servers for which `is_leaving` holds serve
@@ -75,11 +79,15 @@ void end_expired_leaves(pb::ClusterMap& next);
 /// For a group with a live full copy. Removes the members on leave that are down, or depart from it
 /// and can leave it.
 void remove_members_on_leave(const pb::ClusterMap& map, GroupId index, pb::Group& group);
+/// For the same groups. Makes `absent_server` a member again after its restart, if it is no home
+/// server.
+void add_restarted_substitute(const pb::ClusterMap& map, pb::Group& group);
 /// For the same groups. Once `absent_server` is a member again, its substitutes keep what they have
 /// and take no more writes, so that the catch-up adds no third copy to the pool's load.
 void remove_relieved_substitutes(const pb::ClusterMap& map, pb::Group& group);
 /// Returns true if each write of `group` is on a live full copy, and on another server that is up
-/// or on leave, and `absent_server` is still a home server on leave without a full copy.
+/// or on leave, and `absent_server` is still on leave without a full copy, and is a home server or
+/// stands for one.
 bool can_continue_leave(const pb::ClusterMap& map, const pb::Group& group);
 
 }  // namespace flowdisk

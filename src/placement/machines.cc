@@ -104,6 +104,18 @@ std::vector<std::vector<ServerId>> list_machines(const pb::ClusterMap& map) {
   return machines;
 }
 
+std::vector<std::vector<ServerId>> list_machine_losses(const pb::ClusterMap& map) {
+  std::vector<std::vector<ServerId>> machines = list_machines(map);
+  if (machines.size() != 1) {
+    return machines;
+  }
+  std::vector<std::vector<ServerId>> servers;
+  for (const ServerId server : machines.front()) {
+    servers.push_back({server});
+  }
+  return servers;
+}
+
 std::vector<ServerId> interleave_domains(const pb::ClusterMap& map) {
   std::vector<int> ranks(map.servers_size());
   for (const std::vector<ServerId>& machine : list_machines(map)) {

@@ -24,6 +24,8 @@ Overlap get_overlap(const pb::ClusterMap& map, ServerId first, ServerId second);
 
 /// Returns the servers of each machine, without removed servers.
 std::vector<std::vector<ServerId>> list_machines(const pb::ClusterMap& map);
+/// The same, but in a pool on one machine each server counts as a machine.
+std::vector<std::vector<ServerId>> list_machine_losses(const pb::ClusterMap& map);
 
 /// Returns all servers in an order in which consecutive ones are in different failure domains, or
 /// on different machines if they have none.

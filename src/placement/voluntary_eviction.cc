@@ -6,7 +6,9 @@
 
 #include "placement/machines.h"
 #include "placement/membership_change.h"
+#include "placement/partition.h"
 #include "placement/pool_version.h"
+#include "placement/server_stop.h"
 
 namespace flowdisk {
 namespace {
@@ -41,7 +43,8 @@ bool has_room(const pb::ClusterMap& map, ServerId server, std::span<const Server
     if (is_on_leave(entry) || (other == server && !has_departed)) {
       // A server that is down reports nothing.
       added_bytes += spaces[entry.is_up() ? other : server].needed_bytes;
-    } else if (other != server && entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE) {
+    } else if (other != server && entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE &&
+               !are_partitioned(map, server, other)) {
       others.push_back(spaces[other]);
     }
   }
@@ -82,7 +85,7 @@ bool has_two_other_machines(const pb::ClusterMap& map, ServerId server) {
     return std::ranges::any_of(machine, [&](ServerId other) {
       const pb::ServerEntry& entry = map.servers(other);
       return other != server && entry.is_up() && !is_departing(entry) &&
-             entry.mode() == pb::ServerEntry::ACTIVE;
+             entry.mode() == pb::ServerEntry::ACTIVE && !are_partitioned(map, server, other);
     });
   };
   const auto machines = list_machines(map);
@@ -99,7 +102,7 @@ bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
                              [&](const pb::Group& group) {
                                return can_spare(map, group, server, is_on_machine);
                              }) &&
-         keeps_machines_separate(map, server);
+         check_stop(map, {&server, 1}) && keeps_machines_separate(map, server);
 }
 
 bool can_depart(const pb::ClusterMap& map, ServerId server, std::span<const ServerSpace> spaces) {

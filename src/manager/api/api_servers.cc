@@ -1,6 +1,7 @@
 // Listing, adding, draining and removing storage servers.
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <fmt/ranges.h>
 
 #include "manager/api/api_handlers.h"
 #include "manager/rates/admission.h"
@@ -8,8 +9,10 @@
 #include "manager/status/space_status.h"
 #include "placement/machines.h"
 #include "placement/map_transitions.h"
+#include "placement/partition.h"
 #include "placement/pool_version.h"
 #include "placement/rebuild_space.h"
+#include "placement/server_stop.h"
 
 namespace flowdisk {
 namespace {
@@ -24,7 +27,8 @@ class RoomCheck {
     std::vector<std::vector<ServerId>> survivors = machines_;
     for (std::vector<ServerId>& machine : survivors) {
       std::erase_if(machine, [&](ServerId server) {
-        return server == stopped_server || !map_.servers(server).is_up();
+        return server == stopped_server || !map_.servers(server).is_up() ||
+               are_partitioned(map_, stopped_server, server);
       });
     }
     return size_ && size_->data_bytes <= compute_mirrored_capacity(map_, std::move(survivors),
@@ -49,12 +53,7 @@ bool can_stop(const pb::ClusterMap& map, ServerId server, const RoomCheck& room)
     return entry.is_up() && entry.mode() == pb::ServerEntry::ACTIVE &&
            &entry != &map.servers(server);
   });
-  return std::ranges::all_of(map.groups(), [&](const pb::Group& group) {
-    const pb::Member* member = find_member(group, server);
-    return member == nullptr ||
-           (target_count >= 2 &&
-            count_live_copies(map, group) > (member->state() == pb::Member::COMPLETE ? 1 : 0));
-  });
+  return target_count >= 2 && check_stop(map, {&server, 1});
 }
 
 std::string_view get_resource_name(pb::Resource resource) {
@@ -218,6 +217,24 @@ bool is_active(const pb::ClusterMap& map, std::string_view name) {
   return map.servers(*find_server(map, name)).mode() == pb::ServerEntry::ACTIVE;
 }
 
+/// The servers that have failed take none of the groups of a server that is drained while it is up.
+Result<> check_live_space(const LeaderState& state, pb::ClusterMap next, std::string_view name) {
+  std::vector<std::string> failed_names;
+  for (pb::ServerEntry& entry : *next.mutable_servers()) {
+    if (entry.mode() == pb::ServerEntry::ACTIVE && !entry.is_up() && !is_on_leave(entry)) {
+      entry.set_mode(pb::ServerEntry::DRAINING);
+      failed_names.push_back(entry.name());
+    }
+  }
+  if (std::ranges::count(next.servers(), pb::ServerEntry::ACTIVE, &pb::ServerEntry::mode) < 2) {
+    return make_error(ErrorCode::kConflict,
+                      "draining server '{}' would leave fewer than 2 active servers, because "
+                      "these are down: {}",
+                      name, fmt::join(failed_names, ", "));
+  }
+  return check_space(state, next);
+}
+
 Result<pb::ClusterMap> plan_drain(const ApiCall& call, const pb::ClusterMap& map) {
   FieldReader fields(call.input);
   const bool allows_overcommit = fields.read_flag("allow_overcommit");
@@ -226,7 +243,9 @@ Result<pb::ClusterMap> plan_drain(const ApiCall& call, const pb::ClusterMap& map
   FLOWDISK_RETURN_IF_ERROR(next);
   const ServerId server = *find_server(map, call.name);
   if (is_active(map, call.name) && !allows_overcommit) {
-    FLOWDISK_RETURN_IF_ERROR(check_space(call.state, *next));
+    FLOWDISK_RETURN_IF_ERROR(map.servers(server).is_up()
+                                 ? check_live_space(call.state, *next, call.name)
+                                 : check_space(call.state, *next));
     FLOWDISK_RETURN_IF_ERROR(check_reservations_fit(call.state.catalog.get_total_reservation(),
                                                     compute_capacity_iops(call.state, server)));
   }

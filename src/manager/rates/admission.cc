@@ -22,19 +22,6 @@ std::vector<double> list_server_iops(const LeaderState& state) {
   return rates;
 }
 
-/// Returns the sets of servers that fail together.
-std::vector<std::vector<ServerId>> list_losses(const pb::ClusterMap& map) {
-  std::vector<std::vector<ServerId>> machines = list_machines(map);
-  if (machines.size() != 1) {
-    return machines;
-  }
-  std::vector<std::vector<ServerId>> servers;
-  for (const ServerId server : machines.front()) {
-    servers.push_back({server});
-  }
-  return servers;
-}
-
 }  // namespace
 
 double compute_capacity_iops(const LeaderState& state, std::optional<ServerId> excluded_server) {
@@ -70,7 +57,7 @@ Result<> check_machine_loss(const LeaderState& state) {
   const std::vector<double> rates = list_server_iops(state);
   double capacity_iops = std::reduce(rates.begin(), rates.end());
   std::string server_name;
-  for (const std::vector<ServerId>& lost_servers : list_losses(map)) {
+  for (const std::vector<ServerId>& lost_servers : list_machine_losses(map)) {
     std::vector<double> remaining_rates = rates;
     for (const ServerId server : lost_servers) {
       remaining_rates[server] = 0;

@@ -10,6 +10,7 @@
 #include "manager/status/rollback_report.h"
 #include "placement/machines.h"
 #include "placement/merge.h"
+#include "placement/server_stop.h"
 #include "placement/voluntary_eviction.h"
 
 namespace flowdisk {
@@ -238,8 +239,9 @@ PoolStatus collect_pool_status(const LeaderState& state) {
                     .colocated_group_count = count_colocated_groups(state.pool.get_map()),
                     .reserved_iops = state.catalog.get_total_reservation()};
   status.capacity_iops = compute_capacity_iops(state);
-  status.survives_machine_loss =
-      status.groups.degraded_count == 0 && check_machine_loss(state).has_value();
+  status.survives_machine_loss = status.groups.degraded_count == 0 &&
+                                 can_stop_any_machine(observed_map) &&
+                                 check_machine_loss(state).has_value();
   const bool are_servers_healthy = add_servers(state, observed_map, status);
   add_capacity_problems(state, status.problems);
   state.damage.add_problems(status.problems);
@@ -265,6 +267,7 @@ PoolStatus collect_pool_status(const LeaderState& state) {
                                           status.reserved_iops, status.capacity_iops));
   }
   status.is_ready = are_servers_healthy && status.groups.degraded_count == 0 &&
+                    count_separating_groups(observed_map) == 0 &&
                     std::ranges::all_of(status.nodes, [](const NodeStatus& node) {
                       return node.role == "server" || (node.is_connected && node.is_confirmed);
                     });

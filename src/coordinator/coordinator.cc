@@ -6,6 +6,7 @@
 
 #include "forwarding/capacity_meter.h"
 #include "forwarding/forwarder.h"
+#include "protocol/history_guard.h"
 #include "protocol/manager_link.h"
 #include "protocol/metadata_keys.h"
 #include "qos/control_periods.h"
@@ -20,7 +21,7 @@ class RelayCoordinator final : public Coordinator {
   RelayCoordinator(EventLoop& loop, Network& network, MetadataStore& metadata,
                    CoordinatorConfig config)
       : loop_(loop),
-        metadata_(metadata),
+        metadata_(metadata, "a coordinator"),
         servers_(std::move(config.servers)),
         get_busy_time_(std::move(config.get_busy_time)),
         forwarder_(loop, network),
@@ -107,7 +108,7 @@ class RelayCoordinator final : public Coordinator {
   }
 
   EventLoop& loop_;
-  MetadataStore& metadata_;
+  HistoryGuard metadata_;
   std::vector<ServerDescription> servers_;
   /// The order of `servers_` is that of the cluster map, and not that of the configuration.
   bool has_map_ = false;

@@ -115,6 +115,7 @@ class Agent final : public HostAgent {
     // A host without attachments has nothing to lose in another pool.
     stored_pool_id_ = state->disks().empty() ? 0 : state->pool_id();
     pool_->set_pool_id(get_pool_id());
+    manager_->restore_position(state->metadata_position());
     handover_.restore_writes(*state);
     disks_.restore_disks(*state);
     for (const pb::UnmetEvent& event : state->events()) {
@@ -143,6 +144,7 @@ class Agent final : public HostAgent {
     pb::HostState state;
     state.set_host_name(name_);
     state.set_pool_id(get_pool_id());
+    *state.mutable_metadata_position() = manager_->get_position();
     events_.store_events(state);
     handover_.store_writes(state);
     disks_.store_retired_names(state);

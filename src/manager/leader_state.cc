@@ -12,7 +12,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       epoch(leadership.get_leader().epoch()),
       start_time(loop.now()),
       catalog(std::move(stored.catalog)),
-      peers(loop, stored.map.pool_id(), epoch,
+      peers(loop, leadership,
             {.on_connected = std::bind_front(&LeaderState::handle_connected, this),
              .on_disconnected = std::bind_front(&LeaderState::handle_disconnected, this),
              .on_message = std::bind_front(&LeaderState::handle_message, this)}),

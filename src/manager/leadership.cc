@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <limits>
 
 #include "manager/catalog/catalog_keys.h"
@@ -14,6 +15,23 @@ constexpr Duration kPollInterval = 150ms;
 constexpr Duration kRetryDelay = 50ms;
 /// Outlasts an election among the etcd members, which need not cost the manager its state.
 constexpr Duration kStepDownTimeout = 5s;
+/// Every renewal rewrites them. A node that has missed more terms cannot check the leader's
+/// history.
+constexpr int kMaxTermCount = 16;
+
+/// Servers save their position after each change. No node acts on events or stored measurements.
+bool is_change(const MetadataTransaction::Mutation& mutation) {
+  return !mutation.key.starts_with(kEventPrefix) && mutation.key != kCapacityKey;
+}
+
+void append_term(pb::LeaderRecord& record) {
+  if (record.terms_size() >= kMaxTermCount) {
+    record.mutable_terms()->DeleteSubrange(0, 1);
+  }
+  pb::LeaderTerm& term = *record.add_terms();
+  term.set_epoch(record.epoch());
+  term.set_nonce(record.nonce());
+}
 
 }  // namespace
 
@@ -44,6 +62,11 @@ uint64_t Leadership::allocate_revision() {
 void Leadership::raise_format_version() {
   FLOWDISK_CHECK(is_leader_);
   record_.set_format_version(kMaxCatalogFormatVersion);
+}
+
+void Leadership::set_pool_id(uint64_t pool_id) {
+  FLOWDISK_CHECK(is_leader_);
+  record_.set_pool_id(pool_id);
 }
 
 void Leadership::commit(MetadataTransaction transaction, CommitCallback on_done) {
@@ -139,6 +162,7 @@ void Leadership::run_for_election(MetadataTransaction transaction) {
   record.set_api_url(api_url_);
   record.set_epoch(record_.epoch() + 1);
   record.set_nonce(loop_.generate_random());
+  append_term(record);
   const std::string key(kLeaderKey);
   transaction.conditions.push_back(make_record_condition());
   transaction.mutations.push_back({key, record.SerializeAsString()});
@@ -171,6 +195,10 @@ void Leadership::start_next_commit() {
   }
   record_.set_commit_count(record_.commit_count() + 1);
   MetadataTransaction& transaction = commits_.front().transaction;
+  if (std::ranges::any_of(transaction.mutations, is_change)) {
+    pb::LeaderTerm& term = *record_.mutable_terms()->rbegin();
+    term.set_change_count(term.change_count() + 1);
+  }
   transaction.conditions.push_back(make_record_condition());
   transaction.mutations.push_back({std::string(kLeaderKey), record_.SerializeAsString()});
   commit_start_time_ = loop_.now();
@@ -215,6 +243,8 @@ void Leadership::finish_commit(Result<int64_t> revision) {
     record_revision_ = *revision;
     record_value_ = *commits_.front().transaction.mutations.back().value;
     confirmed_time_ = *commit_start_time_;
+    position_.set_pool_id(record_.pool_id());
+    *position_.mutable_term() = *record_.terms().rbegin();
   }
   CommitCallback on_done = std::move(commits_.front().on_done);
   commits_.pop_front();

@@ -41,6 +41,8 @@ class Leadership {
   bool has_lease() const;
   /// The latest record seen. Its name is empty if there is none.
   const pb::LeaderRecord& get_leader() const { return record_; }
+  /// Leader only. The position of its latest commit.
+  const pb::MetadataPosition& get_position() const { return position_; }
   /// Follower: returns the leader's name, or an empty one if it has missed renewals.
   std::string get_live_leader_name() const;
   /// Follower: why no election succeeds, as etcd or `plan_first_election` has said. May be empty.
@@ -52,6 +54,8 @@ class Leadership {
   uint64_t allocate_revision();
   /// Leader only. From the next commit on, the leader record has `kMaxCatalogFormatVersion`.
   void raise_format_version();
+  /// Leader only. From the next commit on, the leader record names the pool.
+  void set_pool_id(uint64_t pool_id);
 
  private:
   struct PendingCommit {
@@ -87,6 +91,7 @@ class Leadership {
   std::string election_problem_;
 
   bool is_leader_ = false;
+  pb::MetadataPosition position_;
   uint32_t revision_counter_ = 0;
   /// When the latest applied transaction was first sent.
   Time confirmed_time_;

@@ -4,6 +4,7 @@
 #include "manager/leader_state.h"
 #include "manager/peers/waiting_peers.h"
 #include "manager/pool/pool_creation.h"
+#include "protocol/history_guard.h"
 
 namespace flowdisk {
 namespace {
@@ -14,9 +15,9 @@ class PolicyManager final : public Manager {
  public:
   PolicyManager(EventLoop& loop, MetadataStore& metadata, ManagerConfig config)
       : loop_(loop),
-        metadata_(metadata),
+        metadata_(metadata, config.name),
         config_(std::move(config)),
-        leadership_(loop, metadata, config_.name, config_.api_url,
+        leadership_(loop, metadata_, config_.name, config_.api_url,
                     {.on_elected = [this] { load_state(); },
                      .on_deposed = [this] { discard_state(); },
                      .plan_first_election =
@@ -65,7 +66,7 @@ class PolicyManager final : public Manager {
   }
 
   EventLoop& loop_;
-  MetadataStore& metadata_;
+  HistoryGuard metadata_;
   const ManagerConfig config_;
   Leadership leadership_;
   ApiRouter router_{config_, leadership_};

@@ -32,15 +32,36 @@ std::unexpected<Error> make_decode_error(const std::exception& exception) {
   return make_error(ErrorCode::kUnavailable, "malformed response: {}", exception.what());
 }
 
+json encode_range(const MetadataRange& range, int64_t revision) {
+  return {{"key", absl::Base64Escape(range.start_key)},
+          {"range_end", absl::Base64Escape(range.end_key)},
+          {"limit", std::to_string(range.limit)},
+          {"keys_only", range.omits_values},
+          {"revision", std::to_string(revision)}};
+}
+
+RangePage decode_range(json& range, const json& header) {
+  RangePage page{.revision = read_integer(header, "revision"),
+                 .has_more = range.value("more", false)};
+  for (const json& entry : range["kvs"]) {
+    page.entries.push_back({read_bytes(entry, "key"), read_bytes(entry, "value"),
+                            read_integer(entry, "mod_revision")});
+  }
+  return page;
+}
+
 }  // namespace
 
 std::string encode_range_request(const MetadataRange& range, int64_t revision) {
-  return json{{"key", absl::Base64Escape(range.start_key)},
-              {"range_end", absl::Base64Escape(range.end_key)},
-              {"limit", std::to_string(range.limit)},
-              {"keys_only", range.omits_values},
-              {"revision", std::to_string(revision)}}
-      .dump();
+  return encode_range(range, revision).dump();
+}
+
+// etcd serves a transaction without mutations as a linearizable read, without a log entry.
+std::string encode_checked_range_request(const MetadataRange& range, int64_t revision) {
+  json request;
+  request["success"][0]["request_range"] = encode_range(range, revision);
+  request["success"][1]["request_range"] = encode_range({.start_key = range.checked_key}, 0);
+  return request.dump();
 }
 
 std::string encode_transaction_request(const MetadataTransaction& transaction) {
@@ -84,11 +105,20 @@ std::string encode_transaction_request(const MetadataTransaction& transaction) {
 
 Result<RangePage> decode_range_response(const std::string& body) try {
   json response = json::parse(body);
-  RangePage page{.revision = read_integer(response.at("header"), "revision"),
-                 .has_more = response.value("more", false)};
-  for (const json& entry : response["kvs"]) {
-    page.entries.push_back({read_bytes(entry, "key"), read_bytes(entry, "value"),
-                            read_integer(entry, "mod_revision")});
+  return decode_range(response, response.at("header"));
+} catch (const std::exception& exception) {
+  return make_decode_error(exception);
+}
+
+Result<RangePage> decode_checked_range_response(const std::string& body) try {
+  json response = json::parse(body);
+  const auto decode_operation = [&](size_t index) {
+    return decode_range(response.at("responses").at(index).at("response_range"),
+                        response.at("header"));
+  };
+  RangePage page = decode_operation(0);
+  if (RangePage checked = decode_operation(1); !checked.entries.empty()) {
+    page.checked_entry = std::move(checked.entries.front());
   }
   return page;
 } catch (const std::exception& exception) {

@@ -37,6 +37,8 @@ struct Call {
   /// Runs on the HTTPS client's thread.
   Result<Value> (*decode)(const std::string&);
   Callback<void(Result<Value>)> on_done;
+  /// Optional.
+  Callback<Result<>(const Value&)> check;
   size_t attempt_count = 0;
 };
 
@@ -72,10 +74,19 @@ class EtcdStore final : public MetadataStore {
     MetadataRange range = state.pager.get_page();
     range.limit = range.limit == 0 ? kPageEntryCount
                                    : std::min(kPageEntryCount, range.limit - state.entries.size());
-    std::string body = encode_range_request(range, state.revision);
-    send<RangePage>({range_method_, std::move(body), decode_range_response,
-                     [this, state = std::move(state)](Result<RangePage> page) mutable {
-                       handle_page(std::move(state), std::move(page));
+    const int64_t revision = state.revision;
+    auto on_page = [this, state = std::move(state)](Result<RangePage> page) mutable {
+      handle_page(std::move(state), std::move(page));
+    };
+    if (!range.check_response) {
+      send<RangePage>({range_method_, encode_range_request(range, revision), decode_range_response,
+                       std::move(on_page)});
+      return;
+    }
+    send<RangePage>({checked_range_method_, encode_checked_range_request(range, revision),
+                     decode_checked_range_response, std::move(on_page),
+                     [check = range.check_response](const RangePage& page) {
+                       return check(page.checked_entry, page.entries);
                      }});
   }
 
@@ -166,6 +177,9 @@ class EtcdStore final : public MetadataStore {
 
   template <typename Value>
   void handle_result(Call<Value> call, size_t endpoint_index, bool was_sent, Result<Value> result) {
+    if (Result<> checked = result && call.check ? call.check(*result) : Result<>(); !checked) {
+      result = std::unexpected(std::move(checked.error()));
+    }
     if (!result && result.error().code == ErrorCode::kUnavailable) {
       if (endpoint_index_ == endpoint_index) {
         endpoint_index_ = (endpoint_index + 1) % config_.endpoints.size();
@@ -188,6 +202,7 @@ class EtcdStore final : public MetadataStore {
   size_t endpoint_index_;
   size_t pending_call_count_ = 0;
   Method range_method_{"/v3/kv/range", true};
+  Method checked_range_method_{"/v3/kv/txn", true};
   Method transaction_method_{"/v3/kv/txn", false};
   /// By error message.
   std::map<std::string, Time> log_times_;

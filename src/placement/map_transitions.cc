@@ -87,6 +87,7 @@ Result<pb::ClusterMap> add_server(const pb::ClusterMap& map, const ServerDescrip
   }
   FLOWDISK_RETURN_IF_ERROR(check_map_headroom(next));
   next.mutable_servers()->rbegin()->set_down_reason("has not started yet");
+  next.mutable_servers()->rbegin()->set_minimum_saved_epoch(next.epoch());
   rebalance_homes(next);
   reconcile_groups(map, next);
   return next;

@@ -121,11 +121,22 @@ void apply_departure(pb::ServerEntry& entry, const Departure& departure) {
 
 }  // namespace
 
+Result<> check_saved_epoch(const pb::ServerEntry& entry, Epoch saved_epoch) {
+  if (saved_epoch != 0 && saved_epoch < entry.minimum_saved_epoch()) {
+    return make_error(ErrorCode::kConflict,
+                      "the store of server '{}' is of map epoch {}, but the pool has declared it "
+                      "lost or added that server in epoch {}; erase the store",
+                      entry.name(), saved_epoch, entry.minimum_saved_epoch());
+  }
+  return {};
+}
+
 Result<> check_join(const pb::ClusterMap& map, const JoinRequest& request) {
   const pb::ServerEntry& entry = map.servers(request.server);
   if (entry.mode() == pb::ServerEntry::REMOVED) {
     return make_error(ErrorCode::kConflict, "server '{}' was removed", entry.name());
   }
+  FLOWDISK_RETURN_IF_ERROR(check_saved_epoch(entry, request.recovered_position.saved_epoch));
   const auto needs_store = [&](const pb::Group& group) {
     return is_irreplaceable(group, request.server);
   };

@@ -80,8 +80,11 @@ struct MembershipChange {
   }
 };
 
-/// Fails if the store was replaced or rolled back while a group has no other copy of some of its
-/// data, so that the right store can still return.
+/// Fails for a store whose saved map has `saved_epoch` if a restore has declared it lost, or if it
+/// is older than `entry`. A blank store has the epoch 0.
+Result<> check_saved_epoch(const pb::ServerEntry& entry, Epoch saved_epoch);
+/// Also fails if the store was replaced or rolled back while a group has no other copy of some of
+/// its data, so that the right store can still return.
 Result<> check_join(const pb::ClusterMap& map, const JoinRequest& request);
 
 /// Returns the next map. Skips a join that fails `check_join` after the earlier ones.

@@ -6,6 +6,7 @@
 
 #include "base/version.h"
 #include "protocol/channel.h"
+#include "protocol/metadata_history.h"
 #include "protocol/pool_id.h"
 #include "protocol/revocation_store.h"
 
@@ -34,6 +35,13 @@ class ReconnectingManagerLink final : public ManagerLink {
 
   bool is_connected() const override { return leader_ != nullptr; }
   uint64_t get_leader_pool_id() const override { return leader_pool_id_; }
+  const pb::MetadataPosition& get_position() const override { return position_; }
+
+  void restore_position(const pb::MetadataPosition& position) override {
+    if (!position_.has_term()) {
+      position_ = position;
+    }
+  }
 
   void send(const pb::ControlMessage& message) override {
     if (!is_connected()) {
@@ -102,6 +110,8 @@ class ReconnectingManagerLink final : public ManagerLink {
     silent_tick_count_ = 0;
     if (!is_connected()) {
       handle_greeting(candidate, message.greeting());
+    } else if (message.has_metadata_position()) {
+      position_ = message.metadata_position();
     } else if (message.has_revoked_keys() && callbacks_.revocations) {
       callbacks_.revocations->merge_minimums(
           decode_revocations(message.revoked_keys()).value_or(MinimumGenerations()));
@@ -126,15 +136,16 @@ class ReconnectingManagerLink final : public ManagerLink {
       refuse_leader(candidate, pool_id, greeting.pool_id());
       return;
     }
-    if (are_different_pools(leader_pool_id_, greeting.pool_id())) {
-      // The epochs of two pools are unrelated.
-      highest_leader_epoch_ = 0;
-    }
-    if (greeting.leader_epoch() < highest_leader_epoch_) {
-      disconnect(candidate);
+    // The epochs of two pools are unrelated.
+    if (!are_different_pools(position_.pool_id(), greeting.pool_id()) &&
+        !includes_term(greeting, greeting.leader_epoch(), position_.term())) {
+      refuse_outdated_leader(candidate, greeting.leader_epoch());
       return;
     }
-    highest_leader_epoch_ = greeting.leader_epoch();
+    // The greeting may count a change that is not committed yet.
+    pb::LeaderTerm term = get_latest_term(greeting, greeting.leader_epoch());
+    term.clear_change_count();
+    advance_position(position_, greeting.pool_id(), term);
     leader_pool_id_ = greeting.pool_id();
     refused_pool_id_ = 0;
     leader_ = &candidate;
@@ -170,6 +181,19 @@ class ReconnectingManagerLink final : public ManagerLink {
     candidate.channel.reset();
   }
 
+  /// A leader that has just been deposed gets here too, and may soon lead again.
+  void refuse_outdated_leader(Candidate& candidate, uint64_t leader_epoch) {
+    if (std::exchange(refused_leader_epoch_, leader_epoch) != leader_epoch) {
+      spdlog::warn(
+          "refusing manager {}: its metadata of leader epoch {} lacks change {} of leader epoch "
+          "{}; "
+          "if this lasts, see 'Outdated metadata' in operations.md",
+          candidate.manager.name, leader_epoch, position_.term().change_count(),
+          position_.term().epoch());
+    }
+    disconnect(candidate);
+  }
+
   /// Silence is counted in ticks, so that a pause of this process is not taken for the manager's.
   void handle_tick() {
     if (!is_connected()) {
@@ -195,7 +219,8 @@ class ReconnectingManagerLink final : public ManagerLink {
   Callbacks callbacks_;
   std::deque<Candidate> candidates_;
   Candidate* leader_ = nullptr;
-  uint64_t highest_leader_epoch_ = 0;
+  pb::MetadataPosition position_;
+  uint64_t refused_leader_epoch_ = 0;
   uint64_t leader_pool_id_ = 0;
   uint64_t refused_pool_id_ = 0;
   int64_t reported_expiry_ = 0;

@@ -38,6 +38,11 @@ class ManagerLink {
   virtual bool is_connected() const = 0;
   /// Returns the pool of the latest leader that was accepted, or 0.
   virtual uint64_t get_leader_pool_id() const = 0;
+  /// Returns the latest position of any leader that was accepted. The link refuses a leader of that
+  /// pool whose history lacks it.
+  virtual const pb::MetadataPosition& get_position() const = 0;
+  /// Adopts a position that the node has stored, unless a leader has already been accepted.
+  virtual void restore_position(const pb::MetadataPosition& position) = 0;
   /// Drops `message` while no leader is connected or the send queue is full.
   virtual void send(const pb::ControlMessage& message) = 0;
   /// Like `send`, but `message` does not count toward the queue's limit. The caller bounds these.

@@ -7,6 +7,8 @@ namespace flowdisk {
 
 /// A serialized `pb::ClusterMap`. Changed by compare-and-swap only.
 inline constexpr std::string_view kMapKey = "/flowdisk/map";
+/// A serialized `pb::LeaderRecord`.
+inline constexpr std::string_view kLeaderKey = "/flowdisk/leader";
 /// The key of attachment tokens. Created in the same transaction as the first map.
 inline constexpr std::string_view kSecretKey = "/flowdisk/secret";
 /// Followed by a 20-digit sequence number that grows in commit order. Each value is a serialized

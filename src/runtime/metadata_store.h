@@ -3,7 +3,9 @@
 // transaction may have been applied, or may be applied later.
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -30,6 +32,11 @@ struct MetadataRange {
   size_t limit = 0;
   /// The entries then have empty values.
   bool omits_values = false;
+  /// Optional: each request also reads this key, atomically, and passes it to `check_response` with
+  /// its own entries. An absent key has the revision 0.
+  std::string checked_key;
+  /// After an error, the endpoint that has answered counts as unavailable.
+  std::function<Result<>(const MetadataEntry&, std::span<const MetadataEntry>)> check_response;
 };
 
 struct MetadataTransaction {

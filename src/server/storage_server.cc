@@ -16,11 +16,11 @@ class StagedStorageServer final : public StorageServer {
                       ServerConfig config, Callback<void(const Error&)> on_fatal_error)
       : loop_(loop),
         network_(network),
-        metadata_(metadata),
+        metadata_(metadata, config.name, [this] { handle_position(); }),
         config_(std::move(config)),
         on_fatal_error_(std::move(on_fatal_error)) {
     FLOWDISK_CHECK(config_.read_lease <= kReadLease);
-    opener_.emplace(loop, storage, metadata, config_.name, config_.index_options,
+    opener_.emplace(loop, storage, metadata_, config_.name, config_.index_options,
                     StoreOpener::Callbacks{
                         .create_observer = [this] { return create_observer(); },
                         .on_open = std::bind_front(&StagedStorageServer::handle_store, this)});
@@ -103,6 +103,12 @@ class StagedStorageServer final : public StorageServer {
     limit_timer_.start_after(1s);
   }
 
+  void handle_position() {
+    if (maps_) {
+      maps_->schedule_save();
+    }
+  }
+
   void handle_map(bool has_server_changed) {
     blank_store_link_.reset();
     device_->set_maintenance_paused(!maps_->has_joined());
@@ -145,7 +151,7 @@ class StagedStorageServer final : public StorageServer {
 
   EventLoop& loop_;
   Network& network_;
-  MetadataStore& metadata_;
+  HistoryGuard metadata_;
   const ServerConfig config_;
   Callback<void(const Error&)> on_fatal_error_;
   std::optional<Error> fatal_error_;

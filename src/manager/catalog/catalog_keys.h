@@ -7,13 +7,14 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/metadata_keys.h"
+
 namespace flowdisk {
 
 inline constexpr uint32_t kCatalogFormatVersion = 1;
 /// In the leader record of a finalized pool. A manager of 0.2.1 then runs for no election.
 inline constexpr uint32_t kMaxCatalogFormatVersion = 2;
 
-inline constexpr std::string_view kLeaderKey = "/flowdisk/leader";
 inline constexpr std::string_view kCapacityKey = "/flowdisk/capacity";
 /// Followed by the name.
 inline constexpr std::string_view kDiskPrefix = "/flowdisk/disks/";

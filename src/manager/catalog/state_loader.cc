@@ -79,6 +79,7 @@ void StateLoader::handle_page(const Result<std::vector<MetadataEntry>>& entries)
                                      "was interrupted, erase etcd and repeat it",
                                      kMapKey)});
   } else {
+    leadership_.set_pool_id(state_.map.pool_id());
     // The commit proves that the leader record outlasted the reads, so that no page came from an
     // etcd that had lost its data. Otherwise this manager steps down.
     leadership_.commit({}, lifetime_.guard([this](const Result<int64_t>&) {

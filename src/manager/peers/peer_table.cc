@@ -21,10 +21,9 @@ void log_replaced_connection(std::string_view name) {
       name);
 }
 
-PeerTable::PeerTable(EventLoop& loop, uint64_t pool_id, uint64_t leader_epoch, Callbacks callbacks)
+PeerTable::PeerTable(EventLoop& loop, const Leadership& leadership, Callbacks callbacks)
     : loop_(loop),
-      pool_id_(pool_id),
-      leader_epoch_(leader_epoch),
+      leadership_(leadership),
       callbacks_(std::move(callbacks)),
       arena_block_(kArenaBlockBytes),
       tick_timer_(loop, [this] { handle_tick(); }) {
@@ -52,9 +51,13 @@ void PeerTable::add_peer(std::unique_ptr<Channel> channel) {
              peers_.at(identity.role).erase(identity.name);
            }});
   pb::ControlMessage message;
-  message.mutable_greeting()->set_is_leader(true);
-  message.mutable_greeting()->set_leader_epoch(leader_epoch_);
-  message.mutable_greeting()->set_pool_id(pool_id_);
+  const pb::LeaderRecord& leader = leadership_.get_leader();
+  pb::Greeting& greeting = *message.mutable_greeting();
+  greeting.set_is_leader(true);
+  greeting.set_leader_epoch(leader.epoch());
+  greeting.set_pool_id(leader.pool_id());
+  greeting.set_restore_epoch(leader.restore_epoch());
+  *greeting.mutable_terms() = leader.terms();
   send(peer, message);
   callbacks_.on_connected(identity);
 }
@@ -89,11 +92,24 @@ void PeerTable::send_bulk_to_peer(const Identity& identity, const pb::ControlMes
   }
 }
 
+void PeerTable::send_position(Peer& peer) {
+  const pb::MetadataPosition& position = leadership_.get_position();
+  if (const uint64_t change_count = position.term().change_count();
+      std::exchange(peer.change_count, change_count) != change_count) {
+    pb::ControlMessage message;
+    *message.mutable_metadata_position() = position;
+    peer.channel->send(MessageType::kControl, message);
+  }
+}
+
 void PeerTable::send(Peer& peer, const pb::ControlMessage& message) {
   const size_t queued_bytes = peer.channel->get_queued_bytes();
   peer.bulk_bytes = std::min(peer.bulk_bytes, queued_bytes);
   peer.is_overflowed |= queued_bytes - peer.bulk_bytes > kMaxQueuedBytes;
   if (!peer.is_overflowed) {
+    if (!message.has_greeting()) {
+      send_position(peer);
+    }
     peer.channel->send(MessageType::kControl, message);
     peer.send_time = loop_.now();
   }

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "manager/catalog/catalog.h"
+#include "manager/leadership.h"
 #include "protocol/channel.h"
 #include "runtime/event_loop.h"
 
@@ -24,7 +25,7 @@ class PeerTable {
     Callback<Result<>(const Identity&, const pb::ControlMessage&)> on_message;
   };
 
-  PeerTable(EventLoop& loop, uint64_t pool_id, uint64_t leader_epoch, Callbacks callbacks);
+  PeerTable(EventLoop& loop, const Leadership& leadership, Callbacks callbacks);
 
   /// Greets the peer, whose role is that of a host, server or coordinator.
   void add_peer(std::unique_ptr<Channel> channel);
@@ -46,19 +47,22 @@ class PeerTable {
     std::unique_ptr<Channel> channel;
     std::optional<pb::NodeReport> node_report;
     Time send_time;
+    /// Of the latest position that the peer has been sent.
+    uint64_t change_count = 0;
     /// An upper bound on the part of the send queue that is from `send_bulk_to_peer`.
     size_t bulk_bytes = 0;
     bool is_overflowed = false;
     int silent_tick_count = 0;
   };
 
+  /// Tells the peer of the changes that the next message may depend on.
+  void send_position(Peer& peer);
   void send(Peer& peer, const pb::ControlMessage& message);
   Result<> handle_frame(const Identity& identity, Peer& peer, const Frame& frame);
   void handle_tick();
 
   EventLoop& loop_;
-  const uint64_t pool_id_;
-  const uint64_t leader_epoch_;
+  const Leadership& leadership_;
   Callbacks callbacks_;
   std::map<Role, NameMap<Peer>> peers_;
   /// Reused, so that parsing a report allocates nothing.

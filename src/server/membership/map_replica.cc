@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "placement/membership_change.h"
 #include "placement/merge.h"
 #include "placement/neighborhood.h"
 #include "protocol/metadata_keys.h"
@@ -20,7 +21,8 @@ static_assert(kMaxMapBytes <= store::kMaxLabelBytes);
 /// servers of a large pool pass on what they find, and together poll as often as a small pool.
 constexpr Duration kPollInterval = 2s;
 constexpr Duration kFirstMapPollInterval = 200ms;
-/// The saved map serves a metadata restore only: a restarted server joins through etcd.
+/// The saved map serves a metadata restore, and the check of etcd's history. A restarted server
+/// joins through etcd.
 constexpr Duration kSaveDelay = 1s;
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kRetryJitterPerAttempt = 15ms;
@@ -64,7 +66,7 @@ MetadataTransaction::Condition create_map_condition(const MetadataEntry& stored_
           .value_prefix = stored_map.value.substr(0, kPrefixBytes)};
 }
 
-MapReplica::MapReplica(EventLoop& loop, MetadataStore& metadata, BlockStore& store,
+MapReplica::MapReplica(EventLoop& loop, HistoryGuard& metadata, BlockStore& store,
                        std::string server_name, Callbacks callbacks)
     : loop_(loop),
       metadata_(metadata),
@@ -110,12 +112,18 @@ void MapReplica::offer_map(pb::ClusterMap map) {
   if (!own_id) {
     return;
   }
+  if (const Result<> saved = check_saved_epoch(map.servers(*own_id), saved_epoch_); !saved) {
+    callbacks_.on_fatal_error(saved.error());
+    return;
+  }
   if (map_ && has_joined() && map.servers(own_id_).incarnation() != incarnation_) {
     fail("was replaced by another process with the same name");
     return;
   }
   const bool has_server_changed = !map_ || !have_same_processes(*map_, map);
   own_id_ = *own_id;
+  metadata_.record_map(map);
+  map.clear_saved_position();
   map_ = std::move(map);
   ++adopted_count_;
   // A commit before the join would raise the durable position, and could hide a rollback.
@@ -129,7 +137,7 @@ void MapReplica::offer_map(pb::ClusterMap map) {
     if (has_server_changed || std::ranges::any_of(map_->groups(), is_new_membership)) {
       save_map();
     } else {
-      save_timer_.start_no_later_than(loop_.now() + kSaveDelay);
+      schedule_save();
     }
   } else if (is_label_delayed_) {
     delayed_label_end_epoch_ = map_->epoch();
@@ -159,11 +167,18 @@ void MapReplica::drop_copies_from_before_losses() {
   }
 }
 
+void MapReplica::schedule_save() {
+  if (map_ && has_joined()) {
+    save_timer_.start_no_later_than(loop_.now() + kSaveDelay);
+  }
+}
+
 void MapReplica::save_map() {
   save_timer_.cancel();
   saved_epoch_ = map_->epoch();
   pb::ClusterMap label_fields;
   label_fields.set_saving_incarnation(incarnation_);
+  *label_fields.mutable_saved_position() = get_position();
   std::string label = map_->SerializeAsString();
   if (label.size() + label_fields.ByteSizeLong() <= kMaxMapBytes) {
     label_fields.AppendToString(&label);

@@ -7,8 +7,8 @@
 
 #include "base/lifetime.h"
 #include "placement/cluster_map.h"
+#include "protocol/history_guard.h"
 #include "runtime/event_loop.h"
-#include "runtime/metadata_store.h"
 #include "store/block_store.h"
 
 namespace flowdisk {
@@ -30,7 +30,7 @@ class MapReplica {
   /// Computes the next map from `get_map()`, or returns nothing. May be called several times.
   using Transition = Callback<std::optional<pb::ClusterMap>()>;
 
-  MapReplica(EventLoop& loop, MetadataStore& metadata, BlockStore& store, std::string server_name,
+  MapReplica(EventLoop& loop, HistoryGuard& metadata, BlockStore& store, std::string server_name,
              Callbacks callbacks);
 
   /// Returns true once a map names this server. The other queries require that.
@@ -52,11 +52,15 @@ class MapReplica {
   bool is_up() const;
   /// Returns the latest time at which etcd is known to have had no newer map.
   Time get_confirmation_time() const { return confirmation_time_; }
+  /// Returns how far this server has followed etcd. It is saved with the map.
+  const pb::MetadataPosition& get_position() const { return metadata_.get_position(); }
   /// Returns null unless this process is up and a member of `group`.
   const pb::Member* find_own_member(GroupId group) const;
 
   /// Adopts a committed map if it is newer, and of the same pool.
   void offer_map(pb::ClusterMap map);
+  /// Saves the map and `get_position` within a second, once the process has joined.
+  void schedule_save();
   /// Adopts etcd's map and commits the result of `transition`. `on_done` runs whatever the outcome,
   /// which the caller reads from the map.
   void propose(Transition transition, Task on_done);
@@ -81,7 +85,7 @@ class MapReplica {
   void finish_proposal();
 
   EventLoop& loop_;
-  MetadataStore& metadata_;
+  HistoryGuard& metadata_;
   BlockStore& store_;
   const std::string server_name_;
   Callbacks callbacks_;

@@ -18,8 +18,26 @@ class SimMetadata::Handle final : public MetadataStore {
         byte_count += entry.value.size();
       }
     }
-    call([&store = store_, range = std::move(range)] { return store.read_now(range); }, byte_count,
-         std::move(on_done));
+    using Response = std::pair<std::vector<MetadataEntry>, MetadataEntry>;
+    auto check = std::exchange(range.check_response, nullptr);
+    call<Response>(
+        [&store = store_, range = std::move(range)] {
+          return Response(store.read_now(range),
+                          store.find_entry(range.checked_key).value_or(MetadataEntry()));
+        },
+        byte_count,
+        [check = std::move(check),
+         on_done = std::move(on_done)](Result<Response> response) mutable {
+          if (!response) {
+            return on_done(std::unexpected(response.error()));
+          }
+          if (const Result<> checked =
+                  check ? check(response->second, response->first) : Result<>();
+              !checked) {
+            return on_done(std::unexpected(checked.error()));
+          }
+          on_done(std::move(response->first));
+        });
   }
 
   void commit(MetadataTransaction transaction, Callback<void(Result<int64_t>)> on_done) override {

@@ -35,6 +35,8 @@ class SimMetadata {
  public:
   /// The machine name of the store in the partitions of `network`.
   static constexpr const char* kMachine = "metadata";
+  /// The entries and the revision.
+  using Snapshot = std::pair<absl::btree_map<std::string, MetadataEntry>, int64_t>;
 
   explicit SimMetadata(Simulation& simulation, MetadataOptions options = {},
                        const SimNetwork* network = nullptr)
@@ -56,6 +58,9 @@ class SimMetadata {
   Duration get_busy_time() const { return busy_time_; }
   /// Models a new etcd cluster, which repeats the revisions of the previous one.
   void set_revision(int64_t revision) { revision_ = revision; }
+  /// Models a copy of etcd's directory, and a start from that copy.
+  Snapshot take_snapshot() const { return {entries_, revision_}; }
+  void restore_snapshot(Snapshot snapshot) { std::tie(entries_, revision_) = std::move(snapshot); }
   /// `observer` runs after each applied transaction.
   void set_commit_observer(Callback<void(const MetadataTransaction&)> observer) {
     commit_observer_ = std::move(observer);

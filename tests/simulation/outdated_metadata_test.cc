@@ -1,0 +1,253 @@
+// No node acts on metadata that is older than what it has seen, and a lost store never returns.
+#include <gmock/gmock.h>
+
+#include "protocol/catalog.pb.h"
+#include "protocol/metadata_keys.h"
+#include "sim/cluster/metadata_backup.h"
+#include "simulation/host_support.h"
+#include "simulation/storm_cluster.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr Duration kRetention = 8s;
+constexpr uint64_t kDiskBytes = kMiB;
+/// Covers a server's poll of etcd, and the saving of its position.
+constexpr Duration kSaveTime = 3s;
+
+pb::LeaderRecord read_leader_record(SimCluster& cluster) {
+  pb::LeaderRecord leader;
+  EXPECT_TRUE(
+      leader.ParseFromString(cluster.get_metadata().find_entry(std::string(kLeaderKey))->value));
+  return leader;
+}
+
+void run_restore(SimCluster& cluster, const std::vector<MetadataEntry>& backup,
+                 const pb::ClusterMap& server_map, const std::set<std::string>& lost_servers = {}) {
+  crash_managers(cluster);
+  erase_metadata(cluster);
+  ASSERT_TRUE(restore_metadata(cluster, backup, server_map, lost_servers));
+  for (ManagerNode* manager : cluster.get_managers()) {
+    manager->start();
+  }
+}
+
+SimDisk& add_written_disk(SimCluster& cluster, std::string name = "", size_t host = 0) {
+  SimDisk& disk =
+      cluster.add_disk({.name = std::move(name), .host = host, .size_bytes = kDiskBytes});
+  EXPECT_TRUE(disk.write_range({0, kDiskBytes}));
+  return disk;
+}
+
+void expect_exported_disks(SimCluster& cluster) {
+  for (const auto& disk : cluster.get_disks()) {
+    EXPECT_TRUE(disk->read_range({0, kDiskBytes}) && disk->write_range({0, kSectorBytes}))
+        << disk->get_name();
+  }
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
+/// Applies a random operation. Returns false if it may have changed no metadata.
+bool apply_operation(SimCluster& cluster, Random& random) {
+  const auto choose_index = [&](size_t count) { return random.generate_below(count); };
+  switch (choose_index(5)) {
+    case 0:
+      add_written_disk(cluster, "", choose_index(2));
+      return true;
+    case 1: {
+      SimDisk& disk = *cluster.get_disks()[choose_index(cluster.get_disks().size())];
+      const auto host = call_api_checked(cluster, "GET", "/v1/disks/" + disk.get_name())["host"];
+      EXPECT_TRUE(cluster.attach_disk(disk, host == "host-0" ? 1 : 0));
+      return true;
+    }
+    case 2:
+      cluster.get_server(choose_index(4)).restart();
+      cluster.run_for(1s);
+      EXPECT_TRUE(cluster.wait_until_replicated());
+      return true;
+    case 3:
+      cluster.get_manager(choose_index(2)).restart();
+      call_api_checked(cluster, "GET", "/v1/status");
+      return false;
+    default:
+      cluster.run_for(1s);
+      return false;
+  }
+}
+
+class EtcdSnapshot : public testing::TestWithParam<uint64_t> {};
+
+TEST_P(EtcdSnapshot, EndsNoExportAndARestoreRecoversThePool) {
+  SimCluster cluster({.seed = GetParam(), .manager_count = 2});
+  Random& random = cluster.get_simulation().get_random();
+  add_written_disk(cluster);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  while (random.generate_bool(0.7)) {
+    apply_operation(cluster, random);
+  }
+  const SimMetadata::Snapshot snapshot = cluster.get_metadata().take_snapshot();
+  for (bool has_changed = false; !has_changed || random.generate_bool(0.6);) {
+    has_changed |= apply_operation(cluster, random);
+  }
+  cluster.run_for(kSaveTime);
+
+  // Each role may have lost its memory, and the managers may continue their term or not.
+  const pb::ClusterMap server_map = cluster.get_map();
+  cluster.get_metadata().restore_snapshot(snapshot);
+  const auto restart_nodes = [&](const auto& nodes) {
+    for (Node* node : nodes) {
+      node->restart();
+    }
+  };
+  if (random.generate_bool(0.7)) {
+    restart_nodes(cluster.get_managers());
+    restart_nodes(cluster.get_coordinators());
+  }
+  if (random.generate_bool(0.5)) {
+    restart_nodes(cluster.get_hosts());
+  }
+  const bool restarts_servers = random.generate_bool(0.3);
+  if (restarts_servers) {
+    restart_nodes(cluster.get_servers());
+  }
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.find_leader(), nullptr);
+  EXPECT_THAT(read_leader_record(cluster).outdated_reason(), HasSubstr("which etcd lacks"));
+  EXPECT_EQ(cluster.get_map().SerializeAsString(), server_map.SerializeAsString());
+  if (!restarts_servers) {
+    expect_exported_disks(cluster);
+  }
+
+  run_restore(cluster, random.generate_bool(0.5) ? backup : read_metadata(cluster), server_map);
+  ASSERT_TRUE(cluster.wait_until(
+      [&] { return cluster.call_api("GET", "/v1/status").body["health"] == "ok"; }));
+  expect_exported_disks(cluster);
+  EXPECT_EQ(call_api_checked(cluster, "GET", "/v1/disks")["items"].size(),
+            cluster.get_disks().size());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, EtcdSnapshot, testing::Range<uint64_t>(1, 25));
+
+class OutdatedMetadata : public testing::Test {
+ protected:
+  SimCluster cluster{{.manager = {.deletion_retention = kRetention}}};
+};
+
+// The new history has more terms and changes by the time that the servers reach etcd again.
+TEST_F(OutdatedMetadata, PurgesNoRecoveredDiskAfterAPowerLossOfThePool) {
+  SimDisk& disk = add_written_disk(cluster, "recovered");
+  call_api_checked(cluster, "POST", "/v1/disks/recovered/detach", {{"force", true}});
+  call_api_checked(cluster, "DELETE", "/v1/disks/recovered");
+  const SimMetadata::Snapshot snapshot = cluster.get_metadata().take_snapshot();
+  call_api_checked(cluster, "POST",
+                   fmt::format("/v1/deleted-disks/{:016x}/recover", disk.get_id()));
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  cluster.run_for(kSaveTime);
+  for (const auto& node : cluster.get_nodes()) {
+    node->crash(CrashKind::kPowerLoss);
+  }
+
+  cluster.get_metadata().restore_snapshot(snapshot);
+  cluster.get_manager(0).start();
+  cluster.run_for(2 * kRetention);
+  ASSERT_THAT(call_api_checked(cluster, "GET", "/v1/deleted-disks")["items"], IsEmpty());
+  for (const auto& node : cluster.get_nodes()) {
+    node->start();
+  }
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.find_leader(), nullptr);
+
+  run_restore(cluster, backup, pb::ClusterMap(cluster.get_map()));
+  ASSERT_TRUE(cluster.wait_until_replicated() && cluster.attach_disk(disk, 1));
+  expect_exported_disks(cluster);
+}
+
+TEST_F(OutdatedMetadata, ReportsNoDetachmentThatFencesNobody) {
+  add_written_disk(cluster, "disk");
+  const SimMetadata::Snapshot snapshot = cluster.get_metadata().take_snapshot();
+  for (int election = 0; election < 2; ++election) {
+    cluster.get_manager(0).restart();
+    add_written_disk(cluster);
+    ASSERT_TRUE(cluster.attach_disk(*cluster.get_disks().back(), 1));
+  }
+  cluster.run_for(kSaveTime);
+  cluster.isolate_machines({"host-0"});
+  cluster.get_metadata().restore_snapshot(snapshot);
+  cluster.get_manager(0).restart();
+  for (ServerNode* server : cluster.get_servers()) {
+    server->restart();
+  }
+  EXPECT_NE(cluster.call_api("POST", "/v1/disks/disk/detach", {{"force", true}}, 20s).status, 200);
+}
+
+TEST_F(OutdatedMetadata, IsRecognizedByTheMapAlone) {
+  add_written_disk(cluster);
+  crash_managers(cluster);
+  const SimMetadata::Snapshot snapshot = cluster.get_metadata().take_snapshot();
+  cluster.get_server(0).crash();
+  cluster.run_for(kSaveTime);
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  const Epoch epoch = cluster.get_map().epoch();
+  cluster.get_metadata().restore_snapshot(snapshot);
+  cluster.run_for(kSaveTime);
+
+  // This server has seen nothing later, and would commit a second map of an earlier epoch.
+  cluster.isolate_machines({"server-1", "server-2", "server-3"});
+  cluster.get_server(0).start();
+  cluster.get_manager(0).start();
+  cluster.run_for(10s);
+  EXPECT_EQ(cluster.get_map().epoch(), epoch);
+  EXPECT_EQ(cluster.find_leader(), nullptr);
+}
+
+TEST_F(OutdatedMetadata, IsUsedAgainOnceEtcdHasItsCurrentData) {
+  const SimMetadata::Snapshot snapshot = cluster.get_metadata().take_snapshot();
+  add_written_disk(cluster);
+  const SimMetadata::Snapshot current = cluster.get_metadata().take_snapshot();
+  cluster.run_for(300ms);
+  cluster.get_metadata().restore_snapshot(snapshot);
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.find_leader(), nullptr);
+  cluster.get_metadata().restore_snapshot(current);
+  add_written_disk(cluster);
+  expect_exported_disks(cluster);
+}
+
+class LostStore : public testing::TestWithParam<bool> {};
+
+TEST_P(LostStore, ReturnsOnlyBlank) {
+  const bool keeps_running = GetParam();
+  SimCluster cluster;
+  add_written_disk(cluster);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  const pb::ClusterMap server_map = cluster.get_map();
+  ServerNode& server = cluster.get_server(0);
+  keeps_running ? server.set_paused(true) : server.crash();
+  run_restore(cluster, backup, server_map, {"server-0"});
+  cluster.run_for(kSaveTime);
+  expect_exported_disks(cluster);
+
+  keeps_running ? server.set_paused(false) : server.start();
+  cluster.run_for(20s);
+  EXPECT_FALSE(cluster.get_map().servers(0).is_up());
+  EXPECT_THAT(server.get_fatal_errors(),
+              ElementsAre(Field(&Error::message, HasSubstr("declared it lost"))));
+
+  server.crash();
+  server.device.wipe();
+  server.start();
+  ASSERT_TRUE(cluster.wait_until([&] { return server.is_serving(); }));
+  expect_intact_copies(cluster);
+  server.restart();
+  EXPECT_TRUE(cluster.wait_until([&] { return server.is_serving(); }));
+}
+
+INSTANTIATE_TEST_SUITE_P(StoppedOrRunning, LostStore, testing::Bool());
+
+}  // namespace
+}  // namespace flowdisk::sim

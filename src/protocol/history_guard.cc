@@ -20,7 +20,10 @@ void HistoryGuard::read(MetadataRange range,
 }
 
 void HistoryGuard::record_map(const pb::ClusterMap& map) {
-  is_pool_fixed_ = true;
+  if (!std::exchange(is_pool_fixed_, true)) {
+    // The reads so far were not checked against the saved position, and may be of another history.
+    seen_ = {};
+  }
   const MapSummary summary = summarize_map(map);
   record_observation(map.pool_id(), map.saved_position().term(), &summary);
 }

@@ -17,20 +17,50 @@ using enum Parameter::Kind;
 
 const Parameter kLocalHostOption{"--host", "The host that runs on this machine", kRequired};
 
+/// A disk or a snapshot. Its name may pass to another one during a transfer.
+struct ResolvedResource {
+  std::string path;
+  std::string id;
+};
+
+/// Sends a change that has no effect if the name of `resource` has another identifier by now.
+/// `operation` follows the resource's path.
+Result<std::string> send_change(ApiClient& client, const ResolvedResource& resource,
+                                const std::string& method, const std::string& operation,
+                                Document body) {
+  const std::string target = resource.path + operation;
+  body["expected_id"] = resource.id;
+  Result<std::string> result = client.try_request(method, target, body.dump());
+  if (result || !result.error().message.starts_with("unknown parameter \"expected_id\"")) {
+    return result;
+  }
+  // A manager of release 0.3.0 cannot compare the identifier atomically with the change.
+  const Result<std::string> current = client.try_request("GET", resource.path);
+  FLOWDISK_RETURN_IF_ERROR(current);
+  if (Document::parse(*current).at("id") != resource.id) {
+    return make_error(ErrorCode::kConflict, "{} no longer has the id {}", resource.path,
+                      resource.id);
+  }
+  body.erase("expected_id");
+  return client.try_request(method, target, body.dump());
+}
+
 /// For the clean-up after a transfer, whose own result matters more.
-void send_or_warn(ApiClient& client, const std::string& method, const std::string& path,
-                  const Document& body) {
-  if (const Result<std::string> result = client.try_request(method, path, body.dump()); !result) {
-    print_warning({{"warning", fmt::format("{} {}: {}", method, path, result.error().message)}});
+void send_or_warn(ApiClient& client, const ResolvedResource& resource, const std::string& method,
+                  const std::string& operation, Document body) {
+  if (const auto result = send_change(client, resource, method, operation, std::move(body));
+      !result) {
+    print_warning({{"warning", fmt::format("{} {}{}: {}", method, resource.path, operation,
+                                           result.error().message)}});
   }
 }
 
 /// Returns the snapshot of `disk` that the file of --backing holds.
 Document find_backing_snapshot(const Arguments& arguments, ApiClient& client,
-                               const Document& snapshot) {
-  const auto chain = backup::inspect_image_chain(arguments.get_string("--backing"), "qcow2");
-  backup::check_image_chain(chain);
-  const std::optional<backup::ImageLabel>& label = chain.front().label;
+                               const Document& snapshot, const backup::NewImageFile& file) {
+  const backup::ImageInfo image = file.inspect_backing_file(arguments.get_string("--backing"));
+  const uint64_t size_bytes = image.metadata.header.image_bytes;
+  const std::optional<backup::ImageLabel>& label = image.label;
   if (!label) {
     arguments.fail("--backing", "expected a file from 'flowdisk snapshot export'");
   }
@@ -39,10 +69,9 @@ Document find_backing_snapshot(const Arguments& arguments, ApiClient& client,
       continue;
     }
     // Beyond the older size, unwritten sectors must read as zeros.
-    if (chain.front().size_bytes != base.at("size_bytes")) {
-      arguments.fail("--backing",
-                     fmt::format("its size is {}, expected {}", chain.front().size_bytes,
-                                 base.at("size_bytes").dump()));
+    if (size_bytes != base.at("size_bytes")) {
+      arguments.fail("--backing", fmt::format("its size is {}, expected {}", size_bytes,
+                                              base.at("size_bytes").dump()));
     }
     return base;
   }
@@ -72,7 +101,7 @@ void export_snapshot(const Arguments& arguments) {
   backup::ExportBase base;
   Document body{{"host", host}};
   if (arguments.contains("--backing")) {
-    const Document older = find_backing_snapshot(arguments, client, snapshot);
+    const Document older = find_backing_snapshot(arguments, client, snapshot, file);
     base = {arguments.get_string("--backing"), older.at("name")};
     label.base_id = older.at("id");
     body["since"] = base.bitmap_name;
@@ -83,7 +112,7 @@ void export_snapshot(const Arguments& arguments) {
   // A request that fails may have attached the snapshot all the same.
   const absl::Cleanup detach = [&] {
     if (std::ranges::count(snapshot.at("hosts"), Document(host)) == 0) {
-      send_or_warn(client, "POST", path + "/detach",
+      send_or_warn(client, {path, label.snapshot_id}, "POST", "/detach",
                    {{"host", host}, {"force", is_connection_lost}});
     }
   };
@@ -95,8 +124,7 @@ void export_snapshot(const Arguments& arguments) {
                       label.base_id);
   }
   try {
-    const uint64_t copied_bytes = backup::export_image(attachment.at("nbd_uri"), file, base);
-    file.publish_file(label);
+    const uint64_t copied_bytes = backup::export_image(attachment.at("nbd_uri"), file, base, label);
     print_result(arguments, {{"copied_bytes", copied_bytes}}, "");
   } catch (const backup::ConnectionFailure&) {
     is_connection_lost = true;
@@ -111,30 +139,32 @@ void import_disk(const Arguments& arguments) {
   const std::string& host = arguments.get_name("--host");
   const std::string format =
       arguments.contains("--format") ? arguments.get_choice("--format", {"qcow2", "raw"}) : "qcow2";
-  const std::vector<backup::ImageInfo> chain = backup::inspect_image_chain(file, format);
-  if (!arguments.contains("--trust-chain")) {
-    backup::check_image_chain(chain);
-  }
-  if (chain.front().size_bytes == 0) {
+  const backup::NbdImage source =
+      backup::open_image(file, format,
+                         arguments.contains("--trust-chain") ? backup::ChainUse::kTrustedImport
+                                                             : backup::ChainUse::kImport);
+  if (source.get_size() == 0) {
     arguments.fail("FILE", "the image is empty");
   }
-  const std::string path = "/v1/disks/" + arguments.get_name();
-  Document body{{"name", arguments.get_name()}, {"size_bytes", chain.front().size_bytes}};
+  Document body{{"name", arguments.get_name()}, {"size_bytes", source.get_size()}};
   if (arguments.contains("--serial")) {
     body["serial"] = arguments.get_string("--serial");
   }
   if (arguments.contains("--reserve-space")) {
     body["reserve_space"] = true;
   }
-  send_with_rates(arguments, "POST", "/v1/disks", std::move(body));
+  const ResolvedResource disk{
+      "/v1/disks/" + arguments.get_name(),
+      send_with_rates(arguments, "POST", "/v1/disks", std::move(body)).at("id")};
   absl::Cleanup purge = [&] {
-    send_or_warn(client, "POST", path + "/detach", {{"force", true}});
-    send_or_warn(client, "DELETE", path, {{"purge", true}});
+    send_or_warn(client, disk, "POST", "/detach", {{"force", true}});
+    send_or_warn(client, disk, "DELETE", "", {{"purge", true}});
   };
-  const Document attachment = client.send_request("POST", path + "/attach", {{"host", host}});
-  const uint64_t copied_bytes = backup::import_image(file, format, attachment.at("nbd_uri"));
+  const Document attachment =
+      Document::parse(get_or_throw(send_change(client, disk, "POST", "/attach", {{"host", host}})));
+  const uint64_t copied_bytes = backup::import_image(source, attachment.at("nbd_uri"));
   std::move(purge).Cancel();
-  send_or_warn(client, "POST", path + "/detach", Document::object());
+  send_or_warn(client, disk, "POST", "/detach", Document::object());
   print_result(arguments, {{"copied_bytes", copied_bytes}}, "");
 }
 
@@ -159,7 +189,8 @@ Command create_import_command() {
                kLocalHostOption,
                {"--format", "qcow2 (default) or raw"},
                {"--reserve-space", "As for 'disk create'", kFlag},
-               {"--trust-chain", "Accept backing files that were merged or rebased", kFlag},
+               {"--trust-chain", "Read any file that the image names, and accept changed exports",
+                kFlag},
                kSerialOption,
                kPolicyOption}),
           import_disk};

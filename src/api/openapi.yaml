@@ -735,7 +735,7 @@ components:
       properties:
         health: {type: string, enum: [ok, degraded, unavailable]}
         problems: {type: array, items: {type: string}, description: Why `health` is not `ok`.}
-        ready: {type: boolean, description: "Every server is up and measured, no group is degraded, and every configured host and coordinator is connected."}
+        ready: {type: boolean, description: "Every server is up and measured, no group is degraded or waits for its copy on a second machine, and every configured host and coordinator is connected."}
         versions: {type: object, additionalProperties: {type: integer}, description: The number of nodes that report each version.}
         upgrade_finalized: {type: boolean, description: False while the nodes can return to the previous release.}
         leader: {type: string}

@@ -10,6 +10,7 @@
 #include "manager/catalog/migration_consent.h"
 #include "manager/catalog/ownership.h"
 #include "manager/catalog/restore_reconciler.h"
+#include "manager/catalog/restored_owner_renewer.h"
 #include "manager/catalog/state_loader.h"
 #include "manager/peers/attachment_feed.h"
 #include "manager/peers/client_table.h"
@@ -70,6 +71,7 @@ struct LeaderState {
   LatencyTable latencies{loop, catalog, flows, pool};
   RevocationStore revocation_store;
   RevocationFeed revocation_feed{loop, *config.revocations, peers};
+  RestoredOwnerRenewer restored_owners{*this};
   DiskPurger purger{*this};
   SnapshotCreator snapshots{*this};
   AbandonedLayerSealer abandoned_layers{*this};

@@ -5,6 +5,7 @@
 #include "protocol/metadata_keys.h"
 #include "sim/cluster/metadata_backup.h"
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -248,6 +249,58 @@ TEST_P(LostStore, ReturnsOnlyBlank) {
 }
 
 INSTANTIATE_TEST_SUITE_P(StoppedOrRunning, LostStore, testing::Bool());
+
+class LostSite : public testing::Test {
+ protected:
+  /// The site of host-0, server-0 and server-1 attaches "disk" in a history that the restore drops.
+  void lose_site_with_attachment() {
+    const std::vector<MetadataEntry> backup = read_metadata(cluster);
+    const pb::ClusterMap server_map = cluster.get_map();
+    cluster.isolate_machines({"server-2", "server-3", "host-1"});
+    cluster.get_server(0).crash();
+    cluster.get_server(1).crash();
+    cluster.call_api("POST", "/v1/disks/disk/attach", {{"host", "host-0"}, {"force", true}}, 10s);
+    cluster.run_for(1s);
+    ASSERT_TRUE(cluster.get_host(0).get_role().is_exporting("disk"));
+    cluster.get_host(0).crash();
+    // The isolation has hidden that attachment; no server or host may learn of it from etcd.
+    crash_managers(cluster);
+    erase_metadata(cluster);
+    cluster.get_network().reset_connections({});
+    cluster.get_network().heal_all();
+    run_restore(cluster, backup, server_map, {"server-0", "server-1"});
+  }
+
+  void expect_owner_after_return() {
+    cluster.get_host(0).start();
+    cluster.run_for(10s);
+    EXPECT_EQ(call_api_checked(cluster, "GET", "/v1/disks/disk")["host"], "host-1");
+    EXPECT_FALSE(cluster.get_host(0).get_role().is_exporting("disk"));
+    ASSERT_TRUE(cluster.stop_workloads());
+    expect_exported_disks(cluster);
+  }
+
+  SimCluster cluster{{.servers_per_machine = 2}};
+  SimDisk& disk = add_written_disk(cluster, "disk", 1);
+};
+
+TEST_F(LostSite, TakesNoDiskFromItsConfirmedOwner) {
+  lose_site_with_attachment();
+  disk.start_workload({.rate = 200});
+  cluster.run_for(15s);
+  expect_owner_after_return();
+}
+
+TEST_F(LostSite, TakesNoDiskBeforeTheFirstManagerLeads) {
+  lose_site_with_attachment();
+  crash_managers(cluster);
+  cluster.get_host(0).start();
+  cluster.run_for(10s);
+  cluster.get_manager(0).start();
+  cluster.run_for(10s);
+  const std::string host = call_api_checked(cluster, "GET", "/v1/disks/disk")["host"];
+  expect_unless_open_bug("RESTORE-47", host, testing::Eq("host-1"));
+}
 
 }  // namespace
 }  // namespace flowdisk::sim

@@ -6,6 +6,17 @@
 
 namespace flowdisk {
 
+pb::DiskRecord renew_attach_epoch(const pb::DiskRecord& stored) {
+  pb::DiskRecord disk = stored;
+  advance_attach_epoch(disk);
+  disk.set_renewed_attach_epoch(disk.attach_epoch());
+  disk.set_previous_host(disk.host());
+  for (const std::string& host : list_export_hosts(disk)) {
+    set_export_generation(disk, host, get_export_generation(stored, host));
+  }
+  return disk;
+}
+
 bool EpochRenewer::needs_renewal(const pb::DiskRecord* disk) const {
   // After a restore, a host that has not reported may own a later epoch.
   if (disk == nullptr || has_restored_owner(*disk)) {
@@ -37,17 +48,9 @@ void EpochRenewer::handle_report(const pb::AttachmentStatusReport& report) {
 void EpochRenewer::plan_renewals(CatalogChange& change) {
   for (const DiskId id : std::exchange(pending_disks_, {})) {
     const pb::DiskRecord* stored = catalog_.find_disk(id);
-    if (!needs_renewal(stored)) {
-      continue;
+    if (needs_renewal(stored)) {
+      change.put_disk(renew_attach_epoch(*stored));
     }
-    pb::DiskRecord disk = *stored;
-    disk.set_attach_epoch(stored->attach_epoch() + 1);
-    disk.set_renewed_attach_epoch(disk.attach_epoch());
-    disk.set_previous_host(disk.host());
-    for (const std::string& host : list_export_hosts(disk)) {
-      set_export_generation(disk, host, get_export_generation(*stored, host));
-    }
-    change.put_disk(std::move(disk));
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "manager/catalog/catalog_writer.h"
+#include "manager/catalog/metadata_restore.h"
 #include "manager/peers/attachment_feed.h"
 
 namespace flowdisk {
@@ -12,8 +13,12 @@ inline uint32_t get_oldest_owner_epoch(const pb::DiskRecord& disk) {
   if (disk.host().empty()) {
     return disk.attach_epoch() + 1;
   }
-  return disk.attach_epoch() - (disk.renewed_attach_epoch() == disk.attach_epoch() ? 1 : 0);
+  return disk.renewed_attach_epoch() == disk.attach_epoch() ? get_previous_attach_epoch(disk)
+                                                            : disk.attach_epoch();
 }
+
+/// Returns `stored` with the next attach epoch, and the same hosts and exports.
+pb::DiskRecord renew_attach_epoch(const pb::DiskRecord& stored);
 
 class EpochRenewer {
  public:

@@ -1,0 +1,63 @@
+#include "manager/catalog/restored_owner_renewer.h"
+
+#include "manager/catalog/metadata_restore.h"
+#include "manager/leader_state.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kReviewInterval = 1s;
+
+/// Returns true if one restore has declared two stores lost, which can acknowledge writes by
+/// themselves. Each added server has an epoch of its own.
+bool has_lost_site(const pb::ClusterMap& map) {
+  std::set<Epoch> epochs;
+  return std::ranges::any_of(map.servers(), [&](const pb::ServerEntry& server) {
+    return server.minimum_saved_epoch() != 0 && !epochs.insert(server.minimum_saved_epoch()).second;
+  });
+}
+
+/// Requires complete scans, after which the record has every revocation that a server knows.
+bool has_confirmed_owner(const LeaderState& state, const pb::DiskRecord& disk) {
+  if (!has_restored_owner(disk) || is_reader(disk) || !disk.standby_host().empty() ||
+      !state.feed.is_serving(disk, 0)) {
+    return false;
+  }
+  const AccessTable::DiskAccess access = state.access.get_access(disk.id());
+  // An export of generation 0 ends with its attach epoch.
+  return state.feed.find_status(disk, disk.host())->export_generation() != 0 &&
+         access.owner_attach_epoch <= disk.attach_epoch() &&
+         access.migration_epoch <= disk.migration_epoch();
+}
+
+}  // namespace
+
+RestoredOwnerRenewer::RestoredOwnerRenewer(LeaderState& state)
+    : state_(state), review_timer_(state.loop, [this] { review_owners(); }) {
+  if (has_lost_site(state.pool.get_map())) {
+    review_timer_.start_after(kReviewInterval);
+  }
+}
+
+void RestoredOwnerRenewer::review_owners() {
+  state_.writer.submit(
+      [this](CatalogChange& change) -> Result<> {
+        plan_renewals(change);
+        return {};
+      },
+      [this](const Result<>&) { review_timer_.start_after(kReviewInterval); });
+}
+
+void RestoredOwnerRenewer::plan_renewals(CatalogChange& change) const {
+  if (!state_.access.has_every_report(state_.pool.get_map()) ||
+      !state_.orphans.check_scans_complete()) {
+    return;
+  }
+  for (const auto& [name, disk] : state_.catalog.get_disks()) {
+    if (has_confirmed_owner(state_, disk)) {
+      change.put_disk(renew_attach_epoch(disk));
+    }
+  }
+}
+
+}  // namespace flowdisk

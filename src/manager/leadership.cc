@@ -31,6 +31,7 @@ void append_term(pb::LeaderRecord& record) {
   pb::LeaderTerm& term = *record.add_terms();
   term.set_epoch(record.epoch());
   term.set_nonce(record.nonce());
+  term.set_change_count(0);
 }
 
 }  // namespace

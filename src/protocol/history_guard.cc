@@ -91,9 +91,8 @@ Result<> HistoryGuard::check_response(const Observation& seen, const MetadataEnt
     }
     return error;
   }
-  if (pool_id != 0 && (!is_pool_fixed_ || pool_id == seen_.position.pool_id()) &&
-      record_observation(pool_id, get_latest_term(leader, leader.epoch()), map) && on_advanced_) {
-    on_advanced_();
+  if (pool_id != 0 && (!is_pool_fixed_ || pool_id == seen_.position.pool_id())) {
+    record_observation(pool_id, get_latest_term(leader, leader.epoch()), map);
   }
   return {};
 }
@@ -107,7 +106,7 @@ void HistoryGuard::mark_outdated(const MetadataEntry& leader_entry, pb::LeaderRe
                    [](const Result<int64_t>&) {});
 }
 
-bool HistoryGuard::record_observation(uint64_t pool_id, const pb::LeaderTerm& term,
+void HistoryGuard::record_observation(uint64_t pool_id, const pb::LeaderTerm& term,
                                       const MapSummary* map) {
   if (pool_id != seen_.position.pool_id()) {
     seen_.map = {};
@@ -116,9 +115,7 @@ bool HistoryGuard::record_observation(uint64_t pool_id, const pb::LeaderTerm& te
                             std::pair(seen_.map.restore_epoch, seen_.map.epoch)) {
     seen_.map = *map;
   }
-  pb::LeaderTerm restore;
-  restore.set_epoch(seen_.map.restore_epoch);
-  return advance_position(seen_.position, pool_id, term.epoch() < restore.epoch() ? restore : term);
+  advance_position(seen_.position, pool_id, term);
 }
 
 }  // namespace flowdisk

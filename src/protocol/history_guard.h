@@ -17,12 +17,9 @@ namespace flowdisk {
 
 class HistoryGuard final : public MetadataStore {
  public:
-  /// `node_name` appears in errors. `on_advanced` is optional, and runs when a read has changed
-  /// `get_position`.
-  HistoryGuard(MetadataStore& metadata, std::string node_name, Task on_advanced = {})
-      : metadata_(metadata),
-        node_name_(std::move(node_name)),
-        on_advanced_(std::move(on_advanced)) {}
+  /// `node_name` appears in errors.
+  HistoryGuard(MetadataStore& metadata, std::string node_name)
+      : metadata_(metadata), node_name_(std::move(node_name)) {}
 
   void read(MetadataRange range,
             Callback<void(Result<std::vector<MetadataEntry>>)> on_done) override;
@@ -60,12 +57,10 @@ class HistoryGuard final : public MetadataStore {
                           std::span<const MetadataEntry> entries);
   void mark_outdated(const MetadataEntry& leader_entry, pb::LeaderRecord leader,
                      const std::string& reason);
-  /// Returns true if the position has changed.
-  bool record_observation(uint64_t pool_id, const pb::LeaderTerm& term, const MapSummary* map);
+  void record_observation(uint64_t pool_id, const pb::LeaderTerm& term, const MapSummary* map);
 
   MetadataStore& metadata_;
   const std::string node_name_;
-  Task on_advanced_;
   Observation seen_;
   bool is_pool_fixed_ = false;
   /// The latest map that a read has returned, so that polls need not parse it again.

@@ -144,7 +144,7 @@ class ReconnectingManagerLink final : public ManagerLink {
     }
     // The greeting may count a change that is not committed yet.
     pb::LeaderTerm term = get_latest_term(greeting, greeting.leader_epoch());
-    term.clear_change_count();
+    term.set_change_count(0);
     advance_position(position_, greeting.pool_id(), term);
     leader_pool_id_ = greeting.pool_id();
     refused_pool_id_ = 0;

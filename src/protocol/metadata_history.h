@@ -28,20 +28,22 @@ pb::LeaderTerm get_latest_term(const Source& source, uint64_t leader_epoch) {
   }
   pb::LeaderTerm term;
   term.set_epoch(static_cast<uint32_t>(leader_epoch));
+  term.set_change_count(0);
   return term;
 }
 
-/// Replaces `position` if `term` is later, or of another pool. Returns true in that case.
-inline bool advance_position(pb::MetadataPosition& position, uint64_t pool_id,
+inline bool is_later_term(const pb::LeaderTerm& term, const pb::LeaderTerm& other) {
+  return std::pair(term.epoch(), term.change_count()) >
+         std::pair(other.epoch(), other.change_count());
+}
+
+/// Replaces `position` if `term` is later, or of another pool.
+inline void advance_position(pb::MetadataPosition& position, uint64_t pool_id,
                              const pb::LeaderTerm& term) {
-  if (pool_id == position.pool_id() &&
-      std::pair(term.epoch(), term.change_count()) <=
-          std::pair(position.term().epoch(), position.term().change_count())) {
-    return false;
+  if (pool_id != position.pool_id() || is_later_term(term, position.term())) {
+    position.set_pool_id(pool_id);
+    *position.mutable_term() = term;
   }
-  position.set_pool_id(pool_id);
-  *position.mutable_term() = term;
-  return true;
 }
 
 }  // namespace flowdisk

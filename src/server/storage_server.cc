@@ -16,7 +16,7 @@ class StagedStorageServer final : public StorageServer {
                       ServerConfig config, Callback<void(const Error&)> on_fatal_error)
       : loop_(loop),
         network_(network),
-        metadata_(metadata, config.name, [this] { handle_position(); }),
+        metadata_(metadata, config.name),
         config_(std::move(config)),
         on_fatal_error_(std::move(on_fatal_error)) {
     FLOWDISK_CHECK(config_.read_lease <= kReadLease);
@@ -75,7 +75,7 @@ class StagedStorageServer final : public StorageServer {
     device_->set_model_speed(model_speed_);
     // A commit before the join would raise the durable position, and could hide a rollback.
     device_->set_maintenance_paused(true);
-    access_.emplace(loop_, metadata_, *store_);
+    access_.emplace(loop_, metadata_, *store_, [this] { maps_->save_position(); });
     maps_.emplace(
         loop_, metadata_, *store_, config_.name,
         MapReplica::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
@@ -101,12 +101,6 @@ class StagedStorageServer final : public StorageServer {
   void update_store_limits() {
     store_->set_limits(config_.get_store_limits());
     limit_timer_.start_after(1s);
-  }
-
-  void handle_position() {
-    if (maps_) {
-      maps_->schedule_save();
-    }
   }
 
   void handle_map(bool has_server_changed) {

@@ -7,6 +7,7 @@
 #include "placement/membership_change.h"
 #include "placement/merge.h"
 #include "placement/neighborhood.h"
+#include "protocol/metadata_history.h"
 #include "protocol/metadata_keys.h"
 #include "server/requests/extent_merge.h"
 #include "server/sync/journal_cursor.h"
@@ -137,7 +138,7 @@ void MapReplica::offer_map(pb::ClusterMap map) {
     if (has_server_changed || std::ranges::any_of(map_->groups(), is_new_membership)) {
       save_map();
     } else {
-      schedule_save();
+      save_timer_.start_no_later_than(loop_.now() + kSaveDelay);
     }
   } else if (is_label_delayed_) {
     delayed_label_end_epoch_ = map_->epoch();
@@ -167,15 +168,16 @@ void MapReplica::drop_copies_from_before_losses() {
   }
 }
 
-void MapReplica::schedule_save() {
-  if (map_ && has_joined()) {
-    save_timer_.start_no_later_than(loop_.now() + kSaveDelay);
+void MapReplica::save_position() {
+  if (has_joined() && is_later_term(get_position().term(), saved_term_)) {
+    save_map();
   }
 }
 
 void MapReplica::save_map() {
   save_timer_.cancel();
   saved_epoch_ = map_->epoch();
+  saved_term_ = get_position().term();
   pb::ClusterMap label_fields;
   label_fields.set_saving_incarnation(incarnation_);
   *label_fields.mutable_saved_position() = get_position();

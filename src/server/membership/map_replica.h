@@ -59,8 +59,8 @@ class MapReplica {
 
   /// Adopts a committed map if it is newer, and of the same pool.
   void offer_map(pb::ClusterMap map);
-  /// Saves the map and `get_position` within a second, once the process has joined.
-  void schedule_save();
+  /// Saves the map if `get_position` has advanced, once the process has joined.
+  void save_position();
   /// Adopts etcd's map and commits the result of `transition`. `on_done` runs whatever the outcome,
   /// which the caller reads from the map.
   void propose(Transition transition, Task on_done);
@@ -93,6 +93,7 @@ class MapReplica {
   std::optional<pb::ClusterMap> map_;
   uint64_t adopted_count_ = 0;
   Epoch saved_epoch_ = 0;
+  pb::LeaderTerm saved_term_;
   /// An earlier release may have stored writes of later group epochs than its saved map has.
   bool is_label_delayed_ = true;
   /// The last epoch in which such a release may have stored a write, or 0.

@@ -18,8 +18,13 @@ constexpr Duration kReaderTimeout = 600s;
 
 }  // namespace
 
-AccessControl::AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store)
-    : loop_(loop), metadata_(metadata), store_(store), poll_timer_(loop, [this] { poll(); }) {}
+AccessControl::AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store,
+                             Task on_polled)
+    : loop_(loop),
+      metadata_(metadata),
+      store_(store),
+      on_polled_(std::move(on_polled)),
+      poll_timer_(loop, [this] { poll(); }) {}
 
 void AccessControl::start(uint32_t restore_epoch) {
   // A restored backup may have earlier revocations that this server has never read.
@@ -175,6 +180,7 @@ void AccessControl::read_revocations() {
 }
 
 void AccessControl::handle_revocations(const std::vector<MetadataEntry>& entries) {
+  on_polled_();
   for (const MetadataEntry& entry : entries) {
     if (pb::Revocation revocation; revocation.ParseFromString(entry.value)) {
       apply_revocation(revocation);

@@ -20,7 +20,8 @@ namespace flowdisk {
 
 class AccessControl {
  public:
-  AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store);
+  /// `on_polled` runs after each read of the revocations, before they are saved.
+  AccessControl(EventLoop& loop, MetadataStore& metadata, BlockStore& store, Task on_polled);
 
   /// Starts to read etcd, which must hold this server's pool by now. `restore_epoch` is that of its
   /// map.
@@ -86,6 +87,7 @@ class AccessControl {
   EventLoop& loop_;
   MetadataStore& metadata_;
   BlockStore& store_;
+  Task on_polled_;
   SessionHistory history_{store_};
   std::string secret_;
   LogCursor revocation_cursor_{kRevocationPrefix};

@@ -171,18 +171,17 @@ TEST_F(OutdatedMetadata, PurgesNoRecoveredDiskAfterAPowerLossOfThePool) {
 TEST_F(OutdatedMetadata, ReportsNoDetachmentThatFencesNobody) {
   add_written_disk(cluster, "disk");
   const SimMetadata::Snapshot snapshot = cluster.get_metadata().take_snapshot();
-  for (int election = 0; election < 2; ++election) {
-    cluster.get_manager(0).restart();
-    add_written_disk(cluster);
-    ASSERT_TRUE(cluster.attach_disk(*cluster.get_disks().back(), 1));
+  // The next leader repeats this epoch, and its revocations precede the servers' cursor.
+  cluster.get_manager(0).restart();
+  add_written_disk(cluster, "other");
+  for (int count = 0; count < 20; ++count) {
+    call_api_checked(cluster, "POST", "/v1/disks/other/detach", {{"force", true}});
+    call_api_checked(cluster, "POST", "/v1/disks/other/attach", {{"host", "host-1"}});
   }
   cluster.run_for(kSaveTime);
   cluster.isolate_machines({"host-0"});
   cluster.get_metadata().restore_snapshot(snapshot);
   cluster.get_manager(0).restart();
-  for (ServerNode* server : cluster.get_servers()) {
-    server->restart();
-  }
   EXPECT_NE(cluster.call_api("POST", "/v1/disks/disk/detach", {{"force", true}}, 20s).status, 200);
 }
 
@@ -299,7 +298,7 @@ TEST_F(LostSite, TakesNoDiskBeforeTheFirstManagerLeads) {
   cluster.get_manager(0).start();
   cluster.run_for(10s);
   const std::string host = call_api_checked(cluster, "GET", "/v1/disks/disk")["host"];
-  expect_unless_open_bug("RESTORE-47", host, testing::Eq("host-1"));
+  expect_unless_open_bug("RESTORE-47", host, testing::StrEq("host-1"));
 }
 
 }  // namespace

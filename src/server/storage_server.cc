@@ -16,11 +16,11 @@ class StagedStorageServer final : public StorageServer {
                       ServerConfig config, Callback<void(const Error&)> on_fatal_error)
       : loop_(loop),
         network_(network),
-        metadata_(metadata),
+        metadata_(metadata, config.name),
         config_(std::move(config)),
         on_fatal_error_(std::move(on_fatal_error)) {
     FLOWDISK_CHECK(config_.read_lease <= kReadLease);
-    opener_.emplace(loop, storage, metadata, config_.name, config_.index_options,
+    opener_.emplace(loop, storage, metadata_, config_.name, config_.index_options,
                     StoreOpener::Callbacks{
                         .create_observer = [this] { return create_observer(); },
                         .on_open = std::bind_front(&StagedStorageServer::handle_store, this)});
@@ -75,7 +75,7 @@ class StagedStorageServer final : public StorageServer {
     device_->set_model_speed(model_speed_);
     // A commit before the join would raise the durable position, and could hide a rollback.
     device_->set_maintenance_paused(true);
-    access_.emplace(loop_, metadata_, *store_);
+    access_.emplace(loop_, metadata_, *store_, [this] { maps_->save_position(); });
     maps_.emplace(
         loop_, metadata_, *store_, config_.name,
         MapReplica::Callbacks{.on_adopted = std::bind_front(&StagedStorageServer::handle_map, this),
@@ -145,7 +145,7 @@ class StagedStorageServer final : public StorageServer {
 
   EventLoop& loop_;
   Network& network_;
-  MetadataStore& metadata_;
+  HistoryGuard metadata_;
   const ServerConfig config_;
   Callback<void(const Error&)> on_fatal_error_;
   std::optional<Error> fatal_error_;

@@ -1,5 +1,7 @@
 #include "manager/snapshots/clones.h"
 
+#include "manager/catalog/ownership.h"
+
 namespace flowdisk {
 
 SnapshotChain get_snapshot_chain(const Catalog& catalog, const pb::SnapshotRecord& snapshot) {
@@ -25,7 +27,6 @@ pb::DiskRecord derive_successor(const Catalog& catalog, const pb::DiskRecord& di
   successor.set_serial(disk.serial());
   *successor.mutable_rates() = disk.rates();
   successor.set_policy_name(disk.policy_name());
-  // It needs no admission, because it takes over the room of `disk`.
   successor.set_has_reserved_space(disk.has_reserved_space());
   // It waits for its share of an aggregated policy, as a new disk does.
   const bool uses_shares = catalog.uses_shares(disk);
@@ -35,7 +36,7 @@ pb::DiskRecord derive_successor(const Catalog& catalog, const pb::DiskRecord& di
   successor.set_previous_host(disk.previous_host());
   successor.set_has_libvirt_domain(disk.has_libvirt_domain());
   successor.set_libvirt_domain_uuid(disk.libvirt_domain_uuid());
-  *successor.mutable_fenced_hosts() = disk.fenced_hosts();
+  copy_fenced_hosts(disk, successor);
   return successor;
 }
 

@@ -10,6 +10,7 @@ Found by independent recorded histories and a stress test on a real cluster (mod
 - **Rejected, by reasoning:** Enforcing the limiter always would give every disk of an aggregated policy the ownership lease and the waits after a forced attachment.
   A new ledger account that reports the last 5 s would charge the other members for them, and does not cover a disk that leaves.
 - **Cost:** A disk of an aggregated policy has the limiter's memory, as other limited disks do. Its waits apply for 6 s after it joins. A limited successor or snapshot waits up to 5 s if no release is known.
-- **Remainder, by reasoning:** A new leader does not know that a disk has just joined. A join, a change of leader and an attachment without a known release, all within 5 s, can still exceed one window.
+  So does a disk of an aggregated policy in a leader's first 7 s.
+- **Failed:** At first only a policy change that the leader had seen enforced the limiter. A join, a change of leader and an attachment within 5 s still gave 179%.
 - **Result:** The original cases reached 96 and 97%.
-- **Tests:** `LimitAcrossCommands.*`: 34 sequences of commands, from a disk's own limit and from an aggregated one, with large and small requests on each side.
+- **Tests:** `LimitAcrossCommands.*`: 38 sequences of commands, from a disk's own limit and from an aggregated one, with large and small requests on each side.

@@ -93,6 +93,7 @@ class CommandPool : public SnapshotPool {
         {"dedicate", [&] { set_policy({{"policy", "dedicated"}}); }},
         {"leave", [&] { set_policy({{"leave_policy", true}, {"limit", kLimit}}); }},
         {"restart", [&] { get_host(0).restart(); }},
+        {"crash", [&] { get_host(0).crash(); }},
         {"failover", [&] { find_leader()->restart(); }}};
     steps.at(step)();
   }
@@ -126,6 +127,8 @@ INSTANTIATE_TEST_SUITE_P(
             "attach_load_detach_rollback_failover_attach",
             "attach_load_detach_failover_rollback_attach",
             "attach_load_detach_failover_join_attach", "attach_load_forcedetach_rollback_attach",
+            "attach_load_join_crash_move", "attach_load_join_detach_failover_attach",
+            "attach_load_detach_join_failover_attach", "attach_load_join_failover_crash_move",
             "attachreader_load_detachreader_attachreader",
             "attachreader_load_detachreader_failover_attachreader"),
         testing::Values("", "first")),

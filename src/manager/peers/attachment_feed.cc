@@ -235,7 +235,8 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
     attachment.set_predecessor_limiter_state(state != nullptr ? state->limiter_state : "");
   }
   if (attachment.predecessor_limiter_state().empty()) {
-    attachment.set_predecessor_limiter_state(limit_windows_.find_limiter_state(disk));
+    attachment.set_predecessor_limiter_state(
+        limit_windows_.find_limiter_state(disk, attachment.is_predecessor_released()));
   }
 }
 

@@ -58,11 +58,13 @@ void LimitWindowTable::handle_status(const std::string& host, const pb::Attachme
   }
 }
 
-std::string LimitWindowTable::find_limiter_state(const pb::DiskRecord& disk) const {
+std::string LimitWindowTable::find_limiter_state(const pb::DiskRecord& disk,
+                                                 bool is_predecessor_released) const {
   const Window* window = find_value(windows_, disk.name());
-  const bool may_have_new_id = disk.lineage() != 0 || is_reader(disk);
+  // Under an earlier leader, the disk may have replaced another one, or changed its policy.
+  const bool may_have_window = disk.lineage() != 0 || is_reader(disk) || !is_predecessor_released;
   const Time end_time = window != nullptr ? window->end_time
-                        : may_have_new_id ? unknown_end_time_
+                        : may_have_window ? unknown_end_time_
                                           : Time::min();
   if (end_time <= loop_.now() || !is_limited(disk)) {
     return "";

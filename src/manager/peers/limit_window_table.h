@@ -22,7 +22,7 @@ class LimitWindowTable {
   void handle_status(const std::string& host, const pb::AttachmentStatus& status);
   /// Returns `pb::Attachment::predecessor_limiter_state` for a `disk` whose previous owner has
   /// reported none.
-  std::string find_limiter_state(const pb::DiskRecord& disk) const;
+  std::string find_limiter_state(const pb::DiskRecord& disk, bool is_predecessor_released) const;
 
  private:
   /// Until `end_time`, a window can include replies of the former owner.

@@ -11,4 +11,4 @@ Found by an independent test of the guards on a real cluster (model-labelled).
   The fields that such an agent passes on cannot carry it: servers of 0.3.0 compare the whole attachment token, and the ledger token is the ledger's key.
 - **Cost:** About 50 bytes in each draw and attachment. A server verifies a signature only when the revision rises.
 - **Result:** The original case got 494 and 497 IOPS of 500.
-- **Tests:** `ForgedRates.*`. `former_member_controls_aggregated_limit.py --consume` shows the remainder.
+- **Tests:** `ForgedRates.*` and `PolicyRatesTest.*`. `former_member_controls_aggregated_limit.py --consume` shows the remainder.

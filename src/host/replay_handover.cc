@@ -15,6 +15,20 @@ namespace {
 constexpr Duration kTickInterval = 250ms;
 // The last writes of a draining owner must reach its successor during the wait for the leases.
 static_assert(4 * kTickInterval <= kReadLeaseWait);
+/// An upload is sent in each of its first ticks, and then once in this many.
+constexpr int kUploadTickCount = 8;
+
+/// Sorts `records`, so that a repeated report has the same batch ids.
+std::vector<std::span<const ReplayRecord>> split_into_batches(std::vector<ReplayRecord>& records) {
+  std::ranges::sort(records, {}, &ReplayRecord::get_key);
+  constexpr size_t kMaxRecordCount = kMaxReleasedBatchBytes / sizeof(ReplayRecord);
+  std::vector<std::span<const ReplayRecord>> batches;
+  for (size_t index = 0; index < records.size(); index += kMaxRecordCount) {
+    batches.push_back(
+        std::span(records).subspan(index, std::min(kMaxRecordCount, records.size() - index)));
+  }
+  return batches;
+}
 
 }  // namespace
 
@@ -78,13 +92,15 @@ void ReplayHandover::handle_manager_connected() {
   report_writes();
 }
 
+bool ReplayHandover::has_failed(const pb::ClusterMap& map, ServerId server) const {
+  const ServerState& state = context_.pool.get_server_state(server);
+  return state.route == RouteKind::kNone || state.is_unresponsive ||
+         !map.servers(static_cast<int>(server)).is_up() || silent_servers_.contains(server);
+}
+
 std::vector<ReplayRecord> ReplayHandover::list_at_risk_records() {
   const pb::ClusterMap* map = context_.pool.get_map();
-  return log_->list_at_risk_records(map, [&](ServerId server) {
-    const ServerState& state = context_.pool.get_server_state(server);
-    return state.route == RouteKind::kNone || state.is_unresponsive ||
-           !map->servers(static_cast<int>(server)).is_up() || silent_servers_.contains(server);
-  });
+  return log_->list_at_risk_records(map, [&](ServerId server) { return has_failed(*map, server); });
 }
 
 // An idle host would otherwise need seconds to notice that these servers have lost their power.
@@ -149,13 +165,8 @@ void ReplayHandover::report_disk(DiskId disk, std::vector<ReplayRecord> records,
 std::vector<uint32_t> ReplayHandover::send_batches(const pb::ReleasedWrites& header,
                                                    std::vector<ReplayRecord> records,
                                                    Report& report) {
-  // A repeated report then has the same batch ids.
-  std::ranges::sort(records, {}, &ReplayRecord::get_key);
-  constexpr size_t kMaxRecordCount = kMaxReleasedBatchBytes / sizeof(ReplayRecord);
   std::vector<uint32_t> batch_ids;
-  for (size_t index = 0; index < records.size(); index += kMaxRecordCount) {
-    const auto part =
-        std::span(records).subspan(index, std::min(kMaxRecordCount, records.size() - index));
+  for (const std::span<const ReplayRecord> part : split_into_batches(records)) {
     pb::ControlMessage message;
     pb::ReleasedWrites& batch = *message.mutable_released_writes() = header;
     batch.set_batch_id(compute_crc32c(std::as_bytes(part)));
@@ -169,25 +180,61 @@ std::vector<uint32_t> ReplayHandover::send_batches(const pb::ReleasedWrites& hea
   return batch_ids;
 }
 
-void ReplayHandover::report_unsaved_writes() {
-  if (!context_.manager.is_connected()) {
-    return;
-  }
+absl::btree_map<DiskId, std::vector<ReplayRecord>> ReplayHandover::list_unsaved_records(
+    absl::FunctionRef<bool(const ReplayRecord&)> is_selected) const {
   absl::btree_map<DiskId, std::vector<ReplayRecord>> disk_records;
   for (const ReplayRecord& record : decode_records(at_risk_writes_)) {
     const auto attachment = attachments_.find(record.disk);
-    if (attachment != attachments_.end() && !attachment->second.is_standby &&
-        !owner_reports_[record.disk].batch_ids.contains(record.get_key())) {
+    if (attachment != attachments_.end() && !attachment->second.is_standby && is_selected(record)) {
       disk_records[record.disk].push_back(record);
     }
   }
-  for (auto& [disk, records] : disk_records) {
+  return disk_records;
+}
+
+void ReplayHandover::report_unsaved_writes() {
+  if (!context_.manager.is_connected()) {
+    return upload_unsaved_writes();
+  }
+  const auto is_unreported = [this](const ReplayRecord& record) {
+    return !owner_reports_[record.disk].batch_ids.contains(record.get_key());
+  };
+  for (auto& [disk, records] : list_unsaved_records(is_unreported)) {
     pb::ReleasedWrites header;
     header.set_disk(disk);
     header.set_is_at_risk(true);
     header.set_attach_epoch(attachments_.at(disk).attach_epoch);
     for (const uint32_t batch_id : send_batches(header, std::move(records), owner_reports_[disk])) {
       queue_acknowledgement(disk, batch_id);
+    }
+  }
+}
+
+void ReplayHandover::upload_unsaved_writes() {
+  const pb::ClusterMap* map = context_.pool.get_map();
+  if (map == nullptr) {
+    return;
+  }
+  const auto is_new = [this](const ReplayRecord& record) {
+    return uploaded_keys_.insert(record.get_key()).second;
+  };
+  for (auto& [disk, records] : list_unsaved_records(is_new)) {
+    for (const std::span<const ReplayRecord> part : split_into_batches(records)) {
+      pb::UnsavedWrites& writes = uploads_.emplace_back().writes;
+      writes.set_disk(disk);
+      writes.set_records(std::string(encode_records(part)));
+    }
+  }
+  for (Upload& upload : uploads_) {
+    const bool is_due =
+        upload.tick_count < kUploadTickCount || upload.tick_count % kUploadTickCount == 0;
+    ++upload.tick_count;
+    for (int step = 0; is_due && step < map->servers_size(); ++step) {
+      upload.server = (upload.server + 1) % map->servers_size();
+      if (!has_failed(*map, upload.server)) {
+        context_.pool.send_unsaved_writes(upload.server, upload.writes);
+        break;
+      }
     }
   }
 }
@@ -249,6 +296,8 @@ void ReplayHandover::save_at_risk_writes() {
           std::ranges::copy(messages, std::back_inserter(unsent_acknowledgements_));
           return report_unsaved_writes();
         }
+        uploads_.clear();
+        uploaded_keys_.clear();
         for (const pb::ControlMessage& message : messages) {
           owner_reports_.erase(message.released_writes_acknowledgement().disk());
           context_.manager.send(message);

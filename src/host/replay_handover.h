@@ -1,12 +1,14 @@
 // Keeps the replay log available beyond this process and beyond a disk's attachment. The writes of
 // a released disk go to the manager. The writes that are at risk, because their servers have
-// failed, also go to the state file, or to the manager if that cannot be saved. See
-// journal/STALE-22-replay-log-ends-with-leader.md and journal/STALE-23-replay-log-losses.md.
+// failed, also go to the state file, or to the manager if that cannot be saved, or else to the
+// servers. See journal/STALE-22-replay-log-ends-with-leader.md and
+// journal/STALE-23-replay-log-losses.md.
 #pragma once
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 
 #include "host/host_context.h"
 #include "replication/replay_record.h"
@@ -42,6 +44,13 @@ class ReplayHandover {
     absl::flat_hash_set<uint32_t> acknowledged_ids;
     bool is_at_risk = false;
   };
+  /// A batch for the servers. None acknowledges it, so it goes to each in turn.
+  struct Upload {
+    pb::UnsavedWrites writes;
+    int tick_count = 0;
+    /// The latest receiver.
+    ServerId server = 0;
+  };
   struct Attachment {
     uint32_t attach_epoch = 0;
     bool is_standby = false;
@@ -49,15 +58,21 @@ class ReplayHandover {
     bool operator==(const Attachment&) const = default;
   };
 
+  bool has_failed(const pb::ClusterMap& map, ServerId server) const;
   std::vector<ReplayRecord> list_at_risk_records();
+  /// Selects among those of `at_risk_writes_` that are of owned disks.
+  absl::btree_map<DiskId, std::vector<ReplayRecord>> list_unsaved_records(
+      absl::FunctionRef<bool(const ReplayRecord&)> is_selected) const;
   void probe_servers();
   void report_disk(DiskId disk, std::vector<ReplayRecord> records, bool is_at_risk);
   /// Sets the records and the id of each copy of `header`. Returns the ids.
   std::vector<uint32_t> send_batches(const pb::ReleasedWrites& header,
                                      std::vector<ReplayRecord> records, Report& report);
   void queue_acknowledgement(DiskId disk, uint32_t batch_id);
-  /// Sends the manager those of `at_risk_writes_` that are of owned disks, and that it lacks.
+  /// Sends the manager those of them that it lacks.
   void report_unsaved_writes();
+  /// Sends the same writes to the servers instead.
+  void upload_unsaved_writes();
   void save_at_risk_writes();
   void handle_tick();
 
@@ -70,6 +85,8 @@ class ReplayHandover {
   absl::btree_map<DiskId, Report> reports_;
   /// Of `report_unsaved_writes`.
   absl::btree_map<DiskId, Report> owner_reports_;
+  std::vector<Upload> uploads_;
+  absl::flat_hash_set<ReplayRecordKey> uploaded_keys_;
   /// Of the batches that the manager keeps for this host. Sent once the state file has every write
   /// that is at risk.
   std::vector<pb::ControlMessage> unsent_acknowledgements_;

@@ -53,6 +53,7 @@ struct LeaderState {
   CopySeparator separator{loop, pool};
   FlowTable flows;
   CapacityPlanner capacity;
+  HandoverWindow handover_window;
   ReleasedWriteTable released_writes;
   AttachmentFeed feed;
   ClientTable clients{peers};

@@ -53,6 +53,23 @@ bool may_read_unchecked_store(const pb::Group& group) {
   return !group.uncompared_servers().empty() || std::ranges::none_of(group.members(), is_complete);
 }
 
+void record_lost_copy(pb::ClusterMap& map, ServerId server) {
+  if (is_upgrade_finalized(map)) {
+    map.mutable_servers(static_cast<int>(server))->set_lost_copy_epoch(map.epoch());
+  }
+}
+
+bool accept_lost_copies(pb::ClusterMap& map, std::string_view name) {
+  bool has_lost_copy = false;
+  for (pb::ServerEntry& entry : *map.mutable_servers()) {
+    if (entry.name() == name) {
+      has_lost_copy |= entry.lost_copy_epoch() != 0;
+      entry.clear_lost_copy_epoch();
+    }
+  }
+  return has_lost_copy;
+}
+
 bool are_all_copies_compared(const pb::ClusterMap& map) {
   return !has_down_server(map) && std::ranges::all_of(map.groups(), [](const pb::Group& group) {
     return group.uncompared_servers().empty() && std::ranges::all_of(group.members(), is_complete);

@@ -19,6 +19,11 @@ void drop_uncompared_server(pb::Group& group, ServerId server);
 void update_uncompared_servers(const pb::ClusterMap& map, pb::Group& group);
 /// Returns true if `group` may serve reads without a write that another server can still restore.
 bool may_read_unchecked_store(const pb::Group& group);
+/// Records that the store of `server` can restore no write any more. `map` has the next epoch.
+void record_lost_copy(pb::ClusterMap& map, ServerId server);
+/// Gives up the writes that only the lost stores of the servers with `name` had, removed ones too.
+/// Returns false if there is no such store.
+bool accept_lost_copies(pb::ClusterMap& map, std::string_view name);
 /// Returns true if no server is left that could still restore a write to a rolled-back store.
 bool are_all_copies_compared(const pb::ClusterMap& map);
 

@@ -22,7 +22,15 @@ RollbackVerdict check_rollback(const pb::ClusterMap& map, const DroppedWrites& w
     return restart.previous_incarnation() == writes.incarnation &&
            (restart.is_store_stale() || restart.recovered_sequence() >= writes.sequence);
   });
-  return is_intact ? RollbackVerdict::kIntact : RollbackVerdict::kSuspect;
+  if (is_intact) {
+    return RollbackVerdict::kIntact;
+  }
+  return std::ranges::any_of(map.servers(),
+                             [&](const pb::ServerEntry& other) {
+                               return other.lost_copy_epoch() > writes.group_epoch;
+                             })
+             ? RollbackVerdict::kLost
+             : RollbackVerdict::kSuspect;
 }
 
 }  // namespace flowdisk

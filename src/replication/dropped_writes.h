@@ -40,6 +40,8 @@ enum class RollbackVerdict : uint8_t {
   kIntact,
   /// It lacked them, or the map no longer lists that restart.
   kSuspect,
+  /// The same, and a store that may have had their other copy has been lost since.
+  kLost,
 };
 
 RollbackVerdict check_rollback(const pb::ClusterMap& map, const DroppedWrites& writes);

@@ -57,6 +57,12 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     pool_.links[server]->send_message(message);
   }
 
+  void send_unsaved_writes(ServerId server, const pb::UnsavedWrites& writes) override {
+    pb::ClientMessage message;
+    *message.mutable_ping()->mutable_unsaved_writes() = writes;
+    pool_.links[server]->send_message(message);
+  }
+
   ReplayLog* get_replay_log() override { return &pool_.replay_log; }
 
   bool probe_server(ServerId server, Duration min_silence) override {

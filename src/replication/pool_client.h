@@ -79,6 +79,9 @@ struct Fragment {
   uint8_t flags = 0;
   /// For a block status whose result is unused: it does not wait for overlapping writes.
   bool is_probe = false;
+  /// For a block status with `kIoFlagPartialStatus`: it waits for a server whose answer is valid.
+  /// Otherwise it may complete and leave the allocation unknown.
+  bool needs_allocation = false;
   /// For a zero: it leaves a tombstone over holes too.
   bool needs_tombstone = false;
   /// For a read or block status: the complete member to try first.
@@ -276,6 +279,8 @@ class PoolClient {
   virtual ReplayLog* get_replay_log() { return nullptr; }
   /// Makes the open sessions replay the writes that were imported into that log.
   virtual void start_replays() {}
+  /// The message may be lost.
+  virtual void send_unsaved_writes(ServerId /*server*/, const pb::UnsavedWrites& /*writes*/) {}
   /// Pings `server` unless it has sent a frame within `min_silence`. Returns false if it has sent
   /// none since an earlier such ping.
   virtual bool probe_server(ServerId /*server*/, Duration /*min_silence*/) { return true; }

@@ -243,9 +243,10 @@ std::vector<DroppedWrites> ReplayLog::list_dropped_writes(DiskId disk) const {
   return entries;
 }
 
-bool ReplayLog::may_lack_dropped_writes(const pb::ClusterMap& map, DiskId disk) const {
+bool ReplayLog::has_dropped_writes(const pb::ClusterMap& map, DiskId disk,
+                                   RollbackVerdict verdict) const {
   return std::ranges::any_of(list_dropped_writes(disk), [&](const DroppedWrites& writes) {
-    return check_rollback(map, writes) == RollbackVerdict::kSuspect;
+    return check_rollback(map, writes) == verdict;
   });
 }
 

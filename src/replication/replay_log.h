@@ -82,9 +82,9 @@ class ReplayLog {
   /// Drops the writes that etcd covers. Returns the server processes in `map` whose
   /// position it still lacks for one of the others, ascending.
   std::vector<ServerId> list_unrecorded_servers(const pb::ClusterMap& map);
-  /// Returns true if a rollback may have removed writes of `disk` that the log has dropped.
-  bool may_lack_dropped_writes(const pb::ClusterMap& map, DiskId disk) const;
-  /// Returns true if such a rollback can still happen, to a down server on which a group depends.
+  /// Returns true if writes of `disk` that the log has dropped have that verdict.
+  bool has_dropped_writes(const pb::ClusterMap& map, DiskId disk, RollbackVerdict verdict) const;
+  /// Returns true if the rollback of a down server, on which a group depends, could remove one.
   bool has_dropped_writes_on_down_holder(const pb::ClusterMap& map, DiskId disk) const;
   /// See `ReplayRecordTable::restore_copies`.
   void restore_persistent_copies() { records_.restore_copies(); }

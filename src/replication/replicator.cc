@@ -239,6 +239,10 @@ void Replicator::start_transfer(TransferHandle transfer) {
   const auto earlier_attempts = std::exchange(transfer->attempts, {});
   transfer->group_epoch = group.epoch();
   if (!changes_data(transfer->fragment.operation)) {
+    const Fragment& fragment = transfer->fragment;
+    transfer->ignores_result =
+        (fragment.is_probe || (is_query(fragment) && !fragment.needs_allocation)) &&
+        replayer_.awaits_restoration(fragment.location.group);
     if (const std::optional<ServerId> server = choose_read_server(*transfer)) {
       transfer->attempts.push_back({*server});
     } else {
@@ -332,7 +336,8 @@ std::optional<ServerId> Replicator::choose_read_server(const Transfer& transfer)
     if (!can_serve_reads(*pool_.map, get_group(transfer), member)) {
       continue;
     }
-    if (replayer_.is_awaited(transfer.fragment.location.group, server)) {
+    if (!transfer.ignores_result &&
+        replayer_.is_awaited(transfer.fragment.location.group, server)) {
       // An in-doubt repair asks each member in turn, and needs all of them for its writes anyway.
       if ((transfer.flags & kIoFlagRepairRead) != 0 &&
           server == transfer.fragment.preferred_server) {
@@ -547,7 +552,7 @@ uint64_t Replicator::start_query(const Fragment& query) {
 void Replicator::complete_query(TransferHandle transfer, bool is_partial, const Buffer& data) {
   const auto [group, range] = transfer->fragment.location;
   AllocationMap& map = get_queried_map(transfer->fragment);
-  if (transfer->generation == map.get_generation(group)) {
+  if (!transfer->ignores_result && transfer->generation == map.get_generation(group)) {
     std::vector<ByteRange> ranges = decode_block_status(data);
     uint64_t end = range.end();
     // A server of version 1 ignores `kIoFlagPartialStatus`.

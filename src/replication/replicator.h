@@ -96,6 +96,8 @@ class Replicator {
     std::optional<ServerId> refusing_server;
     /// That refusal was `kRetryLater` or `kCorrupt`, which no new map or session ends.
     bool is_deferred = false;
+    /// For a block status: its server may lack a write, so the reply only confirms the ownership.
+    bool ignores_result = false;
     int failure_count = 0;
     int corruption_count = 0;
   };

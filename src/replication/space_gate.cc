@@ -86,6 +86,7 @@ void SpaceGate::start_query(const Fragment& fragment, uint64_t offset) {
                       .schedule = {.deadline = fragment.schedule.deadline},
                       .weight = fragment.weight,
                       .flags = static_cast<uint8_t>(fragment.flags | kIoFlagPartialStatus),
+                      .needs_allocation = true,
                       .on_done = [this, group](IoResult result, const Buffer&) {
                         if (result == IoResult::kOk) {
                           resume_group(group, /*is_queried=*/true);

@@ -49,6 +49,13 @@ void WriteReplayer::handle_map() {
         "reads wait until its former partners have restored them",
         disk_);
   }
+  if (may_have_lost_dropped_writes() && !std::exchange(has_logged_lost_writes_, true)) {
+    spdlog::error(
+        "disk {:x} may lack writes that the full replay log has dropped, and whose other copy was "
+        "on a server that has since been wiped or removed; its reads wait until that server is "
+        "abandoned with --accept-data-loss",
+        disk_);
+  }
   for (LoggedWrite& write : pool_.replay_log.take_suspect_writes(*pool_.map, disk_)) {
     if (write.record.session > session_) {
       // The servers know that session, so this one either moves above it or is fenced.
@@ -86,13 +93,22 @@ void WriteReplayer::handle_map() {
 }
 
 bool WriteReplayer::may_lack_dropped_writes() const {
-  return pool_.replay_log.may_lack_dropped_writes(*pool_.map, disk_) &&
+  return pool_.replay_log.has_dropped_writes(*pool_.map, disk_, RollbackVerdict::kSuspect) &&
          !are_all_copies_compared(*pool_.map) && is_enforced(SafetyRule::kReplayWrites);
 }
 
+bool WriteReplayer::may_have_lost_dropped_writes() const {
+  return pool_.replay_log.has_dropped_writes(*pool_.map, disk_, RollbackVerdict::kLost);
+}
+
+bool WriteReplayer::awaits_restoration(GroupId group) const {
+  return may_have_lost_dropped_writes() ||
+         (may_lack_dropped_writes() &&
+          may_read_unchecked_store(pool_.map->groups(static_cast<int>(group))));
+}
+
 bool WriteReplayer::is_awaited(GroupId group, ServerId server) const {
-  if (may_lack_dropped_writes() &&
-      may_read_unchecked_store(pool_.map->groups(static_cast<int>(group)))) {
+  if (awaits_restoration(group)) {
     return true;
   }
   const auto entry = replays_.find(group);
@@ -101,7 +117,7 @@ bool WriteReplayer::is_awaited(GroupId group, ServerId server) const {
 }
 
 bool WriteReplayer::is_replaying() const {
-  return !replays_.empty() || may_lack_dropped_writes() ||
+  return !replays_.empty() || may_lack_dropped_writes() || may_have_lost_dropped_writes() ||
          pool_.replay_log.has_dropped_writes_on_down_holder(*pool_.map, disk_);
 }
 

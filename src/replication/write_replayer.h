@@ -26,6 +26,9 @@ class WriteReplayer {
   void stop_replays() { is_stopped_ = true; }
   /// Returns true while `server` may lack an acknowledged write of `group` without knowing it.
   bool is_awaited(GroupId group, ServerId server) const;
+  /// Returns true while that holds for every server, because the log has dropped the write. It
+  /// lasts until another server returns.
+  bool awaits_restoration(GroupId group) const;
   /// Returns true while a rollback of a store other than the members' could remove a write of the
   /// disk. No layer may be sealed then, because its readers have no replay log.
   bool is_replaying() const;
@@ -54,6 +57,7 @@ class WriteReplayer {
   };
 
   bool may_lack_dropped_writes() const;
+  bool may_have_lost_dropped_writes() const;
   void cancel_attempts(Replay& replay);
   void send_attempts();
   /// The request has the next batch of writes, from `first_index`.
@@ -69,6 +73,7 @@ class WriteReplayer {
   Callback<void(ServerId)> on_not_open_;
   bool is_stopped_ = false;
   bool has_logged_dropped_writes_ = false;
+  bool has_logged_lost_writes_ = false;
   uint64_t replay_count_ = 0;
   std::map<GroupId, Replay> replays_;
   std::vector<LoggedWrite> later_writes_;

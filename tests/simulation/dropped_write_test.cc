@@ -1,6 +1,5 @@
 // The servers restore the writes that a full replay log has dropped (STALE-23).
 #include "server/requests/tombstone_merge.h"
-#include "simulation/open_bug.h"
 #include "simulation/write_replay_fixtures.h"
 
 namespace flowdisk::sim {
@@ -133,6 +132,25 @@ TEST_F(FullReplayLog, LosesNoWriteBetweenTheTombstonesOfAFullStore) {
   expect_wait_for_partner(get_sector(1));
 }
 
+TEST_F(FullReplayLog, DelaysNoLargeZeroingAfterARollback) {
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  cluster.run_for(3s);
+  image = server.device.get_durable_image();
+  isolate_servers_from_etcd();
+  for (uint64_t index = 0; index < 2 * kMaxWriteCount; ++index) {
+    ASSERT_TRUE(disk.write_range({index * kSectorBytes, kSectorBytes}));
+  }
+  cluster.run_for(3s);
+  cluster.crash_all_servers();
+  cluster.get_network().heal_all();
+  roll_back_without_partner();
+  EXPECT_TRUE(disk.get_client().execute_request(kZero, {kMiB / 2, kMiB / 2}, 5s));
+  EXPECT_FALSE(disk.read_range(kBlock, 5s));
+  cluster.get_server(0).start();
+  EXPECT_TRUE(disk.read_range({0, kMiB}));
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+}
+
 TEST_F(FullReplayLog, BoundsTheWritesThatOvertakeAnUnacknowledgedOne) {
   constexpr size_t kWriteCount = 2000;
   isolate_servers_from_etcd();
@@ -250,7 +268,46 @@ TEST_P(LostPartner, CausesNoStaleReadOfADroppedWrite) {
   // The lost markers of the writes that the log still has would make the API refuse the removal.
   ASSERT_TRUE(cluster.disk.write_range({kHole.end(), 2 * kMaxWriteCount * kSectorBytes}, 10s));
   ASSERT_NO_FATAL_FAILURE(lose_partner());
-  expect_unless_open_bug("STALE-29", cluster.list_safety_violations(), IsEmpty());
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+  host.restart(CrashKind::kPowerLoss);
+  EXPECT_FALSE(cluster.disk.read_range(kBlock, 10s));
+
+  if (GetParam() == PartnerLoss::kWiped) {
+    cluster.crash_and_evict(0);
+  }
+  const auto result =
+      cluster.call_api("POST", "/v1/servers/server-0/abandon", {{"accept_data_loss", true}});
+  ASSERT_EQ(result.status, 200) << result.body;
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 30s));
+}
+
+TEST_F(DroppedWrite, DelaysNoReadAfterAWipeWithoutARollback) {
+  image = server.device.get_durable_image();
+  roll_back_without_partner();
+  cluster.get_server(0).device.wipe();
+  cluster.get_server(0).start();
+  cluster.run_for(10s);
+  EXPECT_TRUE(cluster.disk.read_range(kBlock, 1s));
+  expect_no_error();
+}
+
+TEST_F(FullReplayLog, DelaysASnapshotUntilTheFailedHolderOfADroppedWriteIsReplaced) {
+  cluster.block_backfill(2);
+  isolate_servers_from_etcd();
+  for (uint64_t index = 0; index < 2 * kMaxWriteCount; ++index) {
+    ASSERT_TRUE(cluster.disk.write_range({index * kSectorBytes, kSectorBytes}));
+  }
+  server.crash();
+  cluster.get_network().heal_all();
+  cluster.run_for(5s);
+  const auto take_snapshot = [this] {
+    return cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}}).status;
+  };
+  EXPECT_NE(take_snapshot(), 201);
+  cluster.get_server(2).frame_filter = nullptr;
+  cluster.get_network().reset_connections({});
+  cluster.run_for(20s);
+  EXPECT_EQ(take_snapshot(), 201);
 }
 
 INSTANTIATE_TEST_SUITE_P(, LostPartner,

@@ -36,7 +36,7 @@ class ReleasedWriteTableTest : public testing::Test {
     EXPECT_TRUE(cluster.wait_until([&] { return link->is_connected(); }));
     pb::ControlMessage message;
     pb::ReleasedWrites& batch = *message.mutable_released_writes();
-    batch.set_disk(cluster.disk.get_id());
+    batch.set_disk(disk_id);
     batch.set_records(std::string(record_bytes, '\0'));
     batch.set_is_at_risk(true);
     for (uint32_t id = 0; id < batch_count; ++id) {
@@ -53,6 +53,7 @@ class ReleasedWriteTableTest : public testing::Test {
   }
 
   SingleGroupCluster cluster;
+  DiskId disk_id = cluster.disk.get_id();
 };
 
 TEST_F(ReleasedWriteTableTest, StoresNoBatchOfAnotherHostOrOfAnInvalidSize) {
@@ -68,6 +69,46 @@ TEST_F(ReleasedWriteTableTest, LimitsTheBytesOfOneHostAcrossLeaders) {
   cluster.run_for(10s);
   EXPECT_EQ(send_batches("host-0", kMaxBatchCount + 1), kMaxBatchCount);
   EXPECT_EQ(count_stored_batches(), kMaxBatchCount);
+}
+
+TEST_F(ReleasedWriteTableTest, StoresNoLateBatchOfTheFormerOwnerUnderAnyLeader) {
+  cluster.run_for(11s);
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 0);
+  cluster.find_leader()->restart();
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(ReleasedWriteTableTest, StoresALateBatchWhileAServerCannotRecordItsPosition) {
+  cluster.get_network().block_both_ways({"server-0", SimMetadata::kMachine});
+  cluster.get_host(1).start();
+  SimDisk& other_disk = cluster.add_disk({.host = 1});
+  ASSERT_TRUE(other_disk.write_range(SingleGroupCluster::kBlock));
+  cluster.run_for(60s);
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 1);
+}
+
+TEST_F(ReleasedWriteTableTest, StoresALateBatchOfARecoveredDiskUnderTheNextLeader) {
+  cluster.crash_all_servers();
+  ASSERT_LT(cluster.call_api("DELETE", "/v1/disks/disk-0").status, 300);
+  const std::string target = "/v1/deleted-disks/" + format_disk_id(cluster.disk.get_id());
+  ASSERT_LT(cluster.call_api("POST", target + "/recover").status, 300);
+  cluster.run_for(60s);
+  cluster.find_leader()->restart();
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 1);
+}
+
+TEST_F(ReleasedWriteTableTest, StoresNoBatchForTheSuccessorOfARollback) {
+  ASSERT_EQ(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}}).status, 201);
+  const ApiResult result = cluster.call_api("POST", "/v1/snapshots/disk-0@a/rollback");
+  ASSERT_EQ(result.status, 200) << result.body;
+  disk_id = std::stoull(result.body.at("id").get<std::string>(), nullptr, 16);
+  ASSERT_NE(disk_id, cluster.disk.get_id());
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 0);
 }
 
 TEST_F(ReleasedWriteTableTest, KeepsTheBatchesOfADeletedDiskUntilItsPurge) {

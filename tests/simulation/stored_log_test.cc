@@ -1,6 +1,5 @@
 // The servers pass the replay log in etcd to a host that starts without a manager (STALE-27).
 #include "manager/catalog/catalog_keys.h"
-#include "simulation/open_bug.h"
 #include "simulation/write_replay_fixtures.h"
 
 namespace flowdisk::sim {
@@ -154,8 +153,10 @@ TEST_F(ReplayTransfer, StoredLogOutlastsAPartnerThatFailsAfterTheOpen) {
 }
 
 /// Host 0 reaches servers 2 and 3, which run throughout, but no manager.
-class HostWithoutAManager : public WriteReplay {
+class HostWithoutAManager : public ReplayTransfer {
  protected:
+  void SetUp() override { WriteReplay::SetUp(); }
+
   /// Host 0 loses power 5 s after both servers of a write. Server 1 then starts from `image`.
   void crash_servers_and_then_host() {
     ASSERT_TRUE(cluster.write_block());
@@ -181,8 +182,23 @@ TEST_F(HostWithoutAManager, ReplaysItsStateFileAfterALaterPowerLoss) {
 TEST_F(HostWithoutAManager, ReadsNoOlderDataAfterALaterPowerLossWithAnUnwritableStateFile) {
   host.state_file.is_unwritable = true;
   ASSERT_NO_FATAL_FAILURE(crash_servers_and_then_host());
-  cluster.read_block();
-  expect_unless_open_bug("STALE-28", cluster.list_safety_violations(), IsEmpty());
+  expect_wait_for_partner();
+  // The manager has taken the batch over.
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(HostWithoutAManager, LeavesItsLogWithAServerDuringAnOutageOfEtcd) {
+  host.state_file.is_unwritable = true;
+  cluster.get_metadata().set_available(false);
+  cluster.get_simulation().schedule_after(7s,
+                                          [this] { cluster.get_metadata().set_available(true); });
+  ASSERT_NO_FATAL_FAILURE(crash_servers_and_then_host());
+  expect_wait_for_partner();
+}
+
+TEST_F(HostWithoutAManager, StoresNothingThroughTheServersWithAWritableStateFile) {
+  ASSERT_NO_FATAL_FAILURE(crash_servers_and_then_host());
+  EXPECT_EQ(count_stored_batches(), 0);
 }
 
 }  // namespace

@@ -97,6 +97,7 @@ Result<DiskId> plan_recovery(const ApiCall& call, CatalogChange& change) {
   pb::DiskRecord disk;
   disk.set_id(deleted->id());
   disk.set_attach_epoch(deleted->attach_epoch());
+  disk.set_previous_host(deleted->previous_host());
   disk.set_attach_epoch_floor(deleted->attach_epoch_floor());
   disk.set_deletion_count(deleted->deletion_count());
   disk.set_migration_epoch(deleted->migration_epoch());

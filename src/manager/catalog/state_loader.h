@@ -20,6 +20,7 @@ struct StoredState {
   std::string secret;
   pb::CapacityRecord capacity;
   std::vector<pb::ReleasedWrites> released_writes;
+  uint64_t closed_handover_revision = 0;
 };
 
 /// Retries until it succeeds. Only the leader writes the catalog, so the pages are consistent.

@@ -3,32 +3,38 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "manager/catalog/catalog_keys.h"
+#include "placement/holdings.h"
+#include "placement/unchecked_store.h"
 #include "protocol/write_replay.h"
+#include "replication/replay_record.h"
 
 namespace flowdisk {
 namespace {
 
-/// A host's whole log of 16 MiB, before and after it is at risk, and a margin.
-constexpr size_t kMaxHostBytes = 40 * kMiB;
-static_assert(kMaxHostBytes < PeerTable::kMaxBulkBytes);
-/// An eighth of etcd's default quota. A further batch stays in memory and with its source.
-constexpr size_t kMaxAtRiskBytes = 256 * kMiB;
-/// Makes both limits bound the number of batches too.
-constexpr size_t kMinBatchBytes = 16 * kKiB;
+static_assert(kMaxReleasedHostBytes < PeerTable::kMaxBulkBytes);
+constexpr Duration kAdoptionInterval = 5s;
 constexpr Duration kPurgeInterval = 60s;
 
 size_t get_charged_bytes(const pb::ReleasedWrites& message) {
-  return std::max(message.records().size(), kMinBatchBytes);
+  return std::max(message.records().size(), kMinChargedBatchBytes);
 }
 
 }  // namespace
 
-ReleasedWriteTable::ReleasedWriteTable(EventLoop& loop, Leadership& leadership,
-                                       const Catalog& catalog, PeerTable& peers,
+ReleasedWriteTable::ReleasedWriteTable(EventLoop& loop, MetadataStore& metadata,
+                                       Leadership& leadership, const Catalog& catalog,
+                                       PeerTable& peers, const HandoverWindow& window,
                                        std::vector<pb::ReleasedWrites> stored_batches)
-    : loop_(loop), leadership_(leadership), catalog_(catalog), peers_(peers) {
+    : loop_(loop),
+      metadata_(metadata),
+      leadership_(leadership),
+      catalog_(catalog),
+      peers_(peers),
+      window_(window) {
+  adoption_timer_.start_after(kAdoptionInterval);
   for (pb::ReleasedWrites& message : stored_batches) {
     insert_batch(std::move(message), /*is_stored=*/true);
   }
@@ -39,6 +45,83 @@ const pb::DiskRecord* ReleasedWriteTable::find_disk(DiskId id) const {
   return disk != nullptr ? disk : find_value(catalog_.get_deleted_disks(), format_disk_id(id));
 }
 
+bool ReleasedWriteTable::may_hand_over(const pb::DiskRecord& disk, const std::string& host) const {
+  return host == disk.host() || host == disk.standby_host() ||
+         (host == disk.previous_host() && window_.is_open(disk.id(), host));
+}
+
+Result<> ReleasedWriteTable::check_server_unneeded(const pb::ClusterMap& map,
+                                                   std::string_view name) const {
+  const std::optional<ServerId> server = find_server(map, name);
+  if (!server || map.servers(static_cast<int>(*server)).is_up()) {
+    return {};
+  }
+  const auto is_needed = [&](const pb::Group& group) {
+    return is_uncompared(group, *server) ||
+           (is_holder(group, *server) && may_read_unchecked_store(group));
+  };
+  const auto needs_server = [&](const ReplayRecord& record) {
+    if (record.is_dropped_writes()) {
+      return std::ranges::any_of(map.groups(), is_needed);
+    }
+    return std::cmp_less(record.group, map.groups_size()) &&
+           is_needed(map.groups(static_cast<int>(record.group)));
+  };
+  for (const auto& [key, batch] : batches_) {
+    const pb::DiskRecord* disk = find_disk(key.first);
+    if (disk != nullptr && batch.message.is_at_risk() &&
+        std::ranges::any_of(decode_records(batch.message.records()), needs_server)) {
+      return make_error(ErrorCode::kConflict,
+                        "server '{}' may hold the only copy of the last writes of disk '{}'; start "
+                        "it, attach that disk so that its host checks them, or abandon the server "
+                        "with accept_data_loss",
+                        name, disk->name());
+    }
+  }
+  return {};
+}
+
+void ReleasedWriteTable::list_stored_keys() {
+  const std::string prefix(kReleasedWritePrefix);
+  metadata_.read({.start_key = prefix, .end_key = prefix + '~', .omits_values = true},
+                 lifetime_.guard([this](Result<std::vector<MetadataEntry>> entries) {
+                   absl::flat_hash_set<std::string> known_keys;
+                   for (const Key& key : std::views::keys(batches_)) {
+                     known_keys.insert(make_batch_key(key.first, key.second));
+                   }
+                   std::vector<MetadataEntry> unknown =
+                       std::move(entries).value_or(std::vector<MetadataEntry>());
+                   std::erase_if(unknown, [&](const MetadataEntry& entry) {
+                     return known_keys.contains(entry.key);
+                   });
+                   adopt_batches(std::move(unknown));
+                 }));
+}
+
+void ReleasedWriteTable::adopt_batches(std::vector<MetadataEntry> keys) {
+  // An unknown key may be one whose deletion is in progress.
+  if (keys.empty() || is_committing_ || !dirty_keys_.empty()) {
+    return adoption_timer_.start_after(kAdoptionInterval);
+  }
+  const std::string key = std::move(keys.back().key);
+  keys.pop_back();
+  metadata_.read({.start_key = key},
+                 lifetime_.guard([this, keys = std::move(keys)](
+                                     const Result<std::vector<MetadataEntry>>& entries) mutable {
+                   pb::ReleasedWrites message;
+                   if (entries && !entries->empty() &&
+                       message.ParseFromString(entries->front().value) &&
+                       !batches_.contains({message.disk(), message.batch_id()})) {
+                     const pb::DiskRecord* disk = catalog_.find_disk(message.disk());
+                     insert_batch(std::move(message), /*is_stored=*/true);
+                     if (disk != nullptr && peers_.is_connected(Role::kHost, disk->host())) {
+                       send_batches(*disk, {Role::kHost, disk->host()}, /*repeats_sent=*/false);
+                     }
+                   }
+                   adopt_batches(std::move(keys));
+                 }));
+}
+
 Result<> ReleasedWriteTable::add_batch(const std::string& host, const pb::ReleasedWrites& message) {
   if (message.ByteSizeLong() > kMaxReleasedBatchBytes + kKiB) {
     return make_error(ErrorCode::kCorrupt, "its batch of released writes exceeds {} bytes",
@@ -46,8 +129,7 @@ Result<> ReleasedWriteTable::add_batch(const std::string& host, const pb::Releas
   }
   const Key key{message.disk(), message.batch_id()};
   const pb::DiskRecord* disk = find_disk(message.disk());
-  if (disk == nullptr ||
-      (host != disk->previous_host() && host != disk->standby_host() && host != disk->host())) {
+  if (disk == nullptr || !may_hand_over(*disk, host)) {
     send_acknowledgement(host, key);
     return {};
   }
@@ -65,12 +147,12 @@ Result<> ReleasedWriteTable::add_batch(const std::string& host, const pb::Releas
   const size_t bytes = get_charged_bytes(message);
   if (!reserve_bytes(host, bytes)) {
     spdlog::warn("ignoring released writes of disk {}: those of host {} exceed {} bytes",
-                 disk->name(), host, kMaxHostBytes);
+                 disk->name(), host, kMaxReleasedHostBytes);
     return {};
   }
-  if (added.is_at_risk() && at_risk_bytes_ + bytes > kMaxAtRiskBytes) {
+  if (added.is_at_risk() && at_risk_bytes_ + bytes > kMaxStoredLogBytes) {
     spdlog::warn("not storing released writes of disk {}: those of all disks exceed {} bytes",
-                 disk->name(), kMaxAtRiskBytes);
+                 disk->name(), kMaxStoredLogBytes);
     added.clear_is_at_risk();
   }
   insert_batch(std::move(added), /*is_stored=*/false);
@@ -87,7 +169,7 @@ bool ReleasedWriteTable::reserve_bytes(const std::string& host, size_t bytes) {
     return message.source_host() == host && !message.is_at_risk() ? entry.second.arrival_time
                                                                   : Time::max();
   };
-  while (host_bytes_[host] + bytes > kMaxHostBytes) {
+  while (host_bytes_[host] + bytes > kMaxReleasedHostBytes) {
     const auto oldest = std::ranges::min_element(batches_, {}, get_eviction_time);
     if (get_eviction_time(*oldest) == Time::max()) {
       return false;
@@ -181,9 +263,7 @@ void ReleasedWriteTable::commit_next_batch() {
     value = entry->second.message.SerializeAsString();
   }
   is_committing_ = true;
-  leadership_.commit({.mutations = {{fmt::format("{}{}/{:08x}", kReleasedWritePrefix,
-                                                 format_disk_id(key.first), key.second),
-                                     std::move(value)}}},
+  leadership_.commit({.mutations = {{make_batch_key(key.first, key.second), std::move(value)}}},
                      lifetime_.guard([this, key](const Result<int64_t>&) {
                        is_committing_ = false;
                        commit_timer_.start_soon();

@@ -7,17 +7,22 @@
 #include <set>
 
 #include "manager/leadership.h"
+#include "manager/peers/handover_window.h"
 #include "manager/peers/peer_table.h"
 
 namespace flowdisk {
 
 class ReleasedWriteTable {
  public:
-  ReleasedWriteTable(EventLoop& loop, Leadership& leadership, const Catalog& catalog,
-                     PeerTable& peers, std::vector<pb::ReleasedWrites> stored_batches);
+  ReleasedWriteTable(EventLoop& loop, MetadataStore& metadata, Leadership& leadership,
+                     const Catalog& catalog, PeerTable& peers, const HandoverWindow& window,
+                     std::vector<pb::ReleasedWrites> stored_batches);
 
   /// Fails if `message` is malformed.
   Result<> add_batch(const std::string& host, const pb::ReleasedWrites& message);
+  /// Fails if the server `name` is down, and may have the only copy of a write that waits for its
+  /// replay.
+  Result<> check_server_unneeded(const pb::ClusterMap& map, std::string_view name) const;
   /// Sends the disk's batches to its owner or sealer, once in each attach epoch unless
   /// `repeats_sent`.
   void send_batches(const pb::DiskRecord& disk, const Identity& receiver, bool repeats_sent);
@@ -37,6 +42,10 @@ class ReleasedWriteTable {
 
   /// Includes the deleted disks, because they can be recovered.
   const pb::DiskRecord* find_disk(DiskId id) const;
+  bool may_hand_over(const pb::DiskRecord& disk, const std::string& host) const;
+  /// These two take over the batches that servers have stored for a host without a manager.
+  void list_stored_keys();
+  void adopt_batches(std::vector<MetadataEntry> keys);
   /// Evicts batches of `host` that are not at risk until `bytes` fit. Returns false if it cannot.
   bool reserve_bytes(const std::string& host, size_t bytes);
   void insert_batch(pb::ReleasedWrites message, bool is_stored);
@@ -48,9 +57,11 @@ class ReleasedWriteTable {
   void commit_next_batch();
 
   EventLoop& loop_;
+  MetadataStore& metadata_;
   Leadership& leadership_;
   const Catalog& catalog_;
   PeerTable& peers_;
+  const HandoverWindow& window_;
   BatchMap batches_;
   /// By source host.
   NameMap<size_t> host_bytes_;
@@ -60,6 +71,7 @@ class ReleasedWriteTable {
   bool is_committing_ = false;
   Timer commit_timer_{loop_, [this] { commit_next_batch(); }};
   Timer purge_timer_{loop_, [this] { erase_purged_disks(); }};
+  Timer adoption_timer_{loop_, [this] { list_stored_keys(); }};
   Lifetime lifetime_;
 };
 

@@ -12,22 +12,35 @@ std::string describe_rollback(const std::string& server_name, const std::string&
       server_name, disk_name);
 }
 
+std::string describe_discard(const std::string& server_name, const std::string& disk_name) {
+  return fmt::format(
+      "{} has discarded an unconfirmed write of disk '{}', because its group had continued without "
+      "it; if a device was rolled back or has lost its cache, that write may have been "
+      "acknowledged, so check the disk",
+      server_name, disk_name);
+}
+
 }  // namespace
 
 void add_rollback_events(LeaderState& state, const std::string& server_name,
                          const pb::ServerReport& report) {
-  for (const DiskId id : report.rolled_back_disks()) {
-    const std::optional<ServerId> server = find_server(state.pool.get_map(), server_name);
-    const pb::DiskRecord* disk = state.catalog.find_disk(id);
-    if (!server || disk == nullptr) {
-      continue;
-    }
-    const auto& previous = state.pool.get_server(*server).report;
-    if (!previous || !std::ranges::binary_search(previous->rolled_back_disks(), id)) {
-      state.events.add_event(pb::EventRecord::DISK_CHANGED, server_name,
-                             describe_rollback(server_name, disk->name()), disk->name());
-    }
+  const std::optional<ServerId> server = find_server(state.pool.get_map(), server_name);
+  if (!server) {
+    return;
   }
+  const auto& stored = state.pool.get_server(*server).report;
+  const pb::ServerReport& previous = stored ? *stored : pb::ServerReport::default_instance();
+  const auto add_events = [&](const auto& disks, const auto& previous_disks, auto describe) {
+    for (const DiskId id : disks) {
+      const pb::DiskRecord* disk = state.catalog.find_disk(id);
+      if (disk != nullptr && !std::ranges::binary_search(previous_disks, id)) {
+        state.events.add_event(pb::EventRecord::DISK_CHANGED, server_name,
+                               describe(server_name, disk->name()), disk->name());
+      }
+    }
+  };
+  add_events(report.rolled_back_disks(), previous.rolled_back_disks(), describe_rollback);
+  add_events(report.discarded_write_disks(), previous.discarded_write_disks(), describe_discard);
 }
 
 void add_rollback_problem(const LeaderState& state, ServerId server,

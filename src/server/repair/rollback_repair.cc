@@ -17,7 +17,29 @@ bool may_be_merged_over(const Extent& offered, const Extent& local) {
          local.version.session < offered.version.session;
 }
 
+/// A write in doubt may arrive late, like its request, until a later session can have read the
+/// older data. While its own session is open, the host resends or replays it instead.
+bool may_take_effect(const ServerContext& context, const Extent& write) {
+  return !write.is_in_doubt || (write.kind != ExtentKind::kLost &&
+                                write.version.session == context.store.get_fence(write.disk) &&
+                                context.access.get_owner_name(write.disk).empty());
+}
+
 }  // namespace
+
+void report_discarded_write(const ServerContext& context, GroupId group, const Extent& complete,
+                            const Extent& local) {
+  if (local.is_in_doubt && local.version > complete.version &&
+      (local.kind != ExtentKind::kZero || complete.kind != ExtentKind::kZero) &&
+      is_uncompared(context.maps.get_map().groups(static_cast<int>(group)),
+                    context.maps.get_own_id()) &&
+      context.rollbacks.discard_times.insert_or_assign(local.disk, context.loop.now()).second) {
+    spdlog::warn(
+        "discarding a write in doubt of disk {:x} that group {} has continued without, at offset "
+        "{}",
+        local.disk, group, local.range.offset);
+  }
+}
 
 void report_rollback(const ServerContext& context, GroupId group, DiskId disk) {
   if (context.rollbacks.detection_times.insert_or_assign(disk, context.loop.now()).second) {
@@ -46,8 +68,10 @@ std::vector<Extent> list_rolled_back_versions(const ServerContext& context, Grou
       complete.kind == ExtentKind::kZero &&
       (complete.version != Version{} ||
        !context.access.get_layers().has_lower_layers(complete.disk, complete.range));
+  const bool offers_doubts = is_uncompared(entry, context.maps.get_own_id());
   std::erase_if(extents, [&](const Extent& local) {
-    return local.is_in_doubt || local.is_torn || local.version <= complete.version ||
+    return (local.is_in_doubt && !offers_doubts) || !may_take_effect(context, local) ||
+           local.is_torn || local.version <= complete.version ||
            (is_zero && local.kind == ExtentKind::kZero);
   });
   return extents;
@@ -66,7 +90,8 @@ RollbackRepair::RollbackRepair(const ServerContext& context, PeerLinks& links)
 
 bool RollbackRepair::handle_offer(ServerId sender, const pb::GroupEpoch& group,
                                   const Extent& offered) {
-  if (context_.access.is_deleted(offered.disk) || !check_extent(group.group(), offered)) {
+  if (context_.access.is_deleted(offered.disk) || !may_take_effect(context_, offered) ||
+      !check_extent(group.group(), offered)) {
     return false;
   }
   start_copy({.group = group.group(),
@@ -85,7 +110,7 @@ bool RollbackRepair::check_extent(GroupId group, const Extent& offered) {
   }
   const std::vector<ByteRange> ranges = list_lacked_ranges(context_, group, offered);
   const auto proves_rollback = [&](const Extent& local) {
-    return !may_be_merged_over(offered, local);
+    return !offered.is_in_doubt && !may_be_merged_over(offered, local);
   };
   for (const ByteRange range : ranges) {
     if (!select_ranges(context_.store, group, offered.disk, range, proves_rollback).empty()) {
@@ -110,7 +135,7 @@ void RollbackRepair::start_copy(const CopySource& source, const Extent& offered)
       context_, links_, source, [this, source](const Extent& incoming, const Extent& local) {
         // A member of a later group epoch may already have copied this range.
         return context_.maps.get_map().groups(source.group).epoch() == source.group_epoch &&
-               is_newer_extent(incoming, local);
+               is_newer_extent(incoming, local) && may_take_effect(context_, incoming);
       });
   if (offered.kind != ExtentKind::kData) {
     copier->store_extent(offered, {});

@@ -13,9 +13,15 @@ namespace flowdisk {
 /// Makes status name `disk`, of which this server's full copy has lacked an acknowledged write.
 void report_rollback(const ServerContext& context, GroupId group, DiskId disk);
 
+/// Makes an event name the disk if this server, as an uncompared one, gives up `local` for the
+/// older state `complete`. That write in doubt may have been acknowledged before a rollback.
+void report_discarded_write(const ServerContext& context, GroupId group, const Extent& complete,
+                            const Extent& local);
+
 /// Returns the confirmed versions in this store that a complete member cannot lack, if `complete`
 /// is its state of that range, unless it was rolled back. With layers, it may also have omitted or
-/// collected them, which it decides at the offer.
+/// collected them, which it decides at the offer. An uncompared server adds the writes in doubt of
+/// the disk's latest session, which may still take effect.
 std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
                                               const Extent& complete);
 

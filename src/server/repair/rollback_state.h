@@ -18,6 +18,8 @@ struct RollbackState {
   Callback<IoStatus(const IoRequest&, const std::string& host_name)> check_request;
   /// When this server, as a complete member, last lacked an acknowledged write of each disk.
   std::map<DiskId, Time> detection_times;
+  /// See `report_discarded_write`.
+  std::map<DiskId, Time> discard_times;
 };
 
 }  // namespace flowdisk

@@ -4,10 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/checksum.h"
-#include "protocol/control.pb.h"
+#include "protocol/metadata_keys.h"
 #include "protocol/write_replay.h"
 
 namespace flowdisk {
@@ -56,6 +57,75 @@ void StoredLogCache::add_batches(const pb::OpenRequest& request, const std::stri
     message.set_is_from_this_host(batch.source_host == host_name);
     byte_count += batch.records.size();
   }
+}
+
+void StoredLogCache::store_batch(const pb::UnsavedWrites& writes, const std::string& host_name,
+                                 const std::string& secret) {
+  secret_ = secret;
+  const uint32_t batch_id = compute_crc32c(std::as_bytes(std::span(writes.records())));
+  std::string key = make_batch_key(writes.disk(), batch_id);
+  if (writes.records().size() > kMaxReleasedBatchBytes || batches_.contains(key) ||
+      unstored_batches_.contains(key)) {
+    return;
+  }
+  size_t host_bytes = 0;
+  size_t total_bytes = 0;
+  const auto charge_batch = [&](const std::string& source_host, const std::string& records) {
+    const size_t byte_count = std::max(records.size(), kMinChargedBatchBytes);
+    host_bytes += source_host == host_name ? byte_count : 0;
+    total_bytes += byte_count;
+  };
+  charge_batch(host_name, writes.records());
+  for (const Batch& batch : std::views::values(batches_)) {
+    charge_batch(batch.source_host, batch.records);
+  }
+  for (const pb::ReleasedWrites& batch : std::views::values(unstored_batches_)) {
+    charge_batch(batch.source_host(), batch.records());
+  }
+  if (host_bytes > kMaxReleasedHostBytes || total_bytes > kMaxStoredLogBytes) {
+    spdlog::warn(
+        "not storing unsaved writes of disk {:x}: host {} would have {} bytes of {} in etcd",
+        writes.disk(), host_name, host_bytes, total_bytes);
+    return;
+  }
+  pb::ReleasedWrites& batch = unstored_batches_[std::move(key)];
+  batch.set_disk(writes.disk());
+  batch.set_batch_id(batch_id);
+  batch.set_records(writes.records());
+  batch.set_is_at_risk(true);
+  batch.set_source_host(host_name);
+  commit_timer_.start_no_later_than(loop_.now());
+}
+
+void StoredLogCache::commit_next_batch() {
+  if (is_committing_ || unstored_batches_.empty()) {
+    return;
+  }
+  is_committing_ = true;
+  const auto finish = [this](bool is_stored) {
+    is_committing_ = false;
+    commit_timer_.start_after(is_stored ? Duration::zero() : kLoadRetryDelay);
+  };
+  // An etcd that is empty must stay so, for a restore. The secret identifies this server's pool.
+  metadata_.read(
+      {.start_key = std::string(kSecretKey)},
+      lifetime_.guard([this, finish](const Result<std::vector<MetadataEntry>>& secrets) {
+        if (!secrets || secrets->empty() || secrets->front().value != secret_) {
+          return finish(false);
+        }
+        const auto& [key, batch] = *unstored_batches_.begin();
+        const MetadataEntry entry{key, batch.SerializeAsString()};
+        metadata_.commit(
+            {.conditions = {{std::string(kSecretKey), secrets->front().revision, secret_}},
+             .mutations = {{entry.key, entry.value}}},
+            lifetime_.guard([this, finish, entry](const Result<int64_t>& revision) {
+              if (revision) {
+                unstored_batches_.erase(entry.key);
+                insert_batch({entry.key, entry.value, *revision});
+              }
+              finish(revision.has_value());
+            }));
+      }));
 }
 
 void StoredLogCache::list_keys() {

@@ -1,6 +1,7 @@
 // A copy of the replay logs that the manager has stored in etcd. The open replies pass them to the
 // disk's session, because a host that has restarted may have neither its log nor a manager. See
-// journal/STALE-27-stored-log-without-a-manager.md.
+// journal/STALE-27-stored-log-without-a-manager.md. A server also stores the log of a host that
+// reaches no manager.
 #pragma once
 
 #include <deque>
@@ -11,6 +12,7 @@
 
 #include "base/lifetime.h"
 #include "protocol/client.pb.h"
+#include "protocol/control.pb.h"
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"
 
@@ -31,6 +33,10 @@ class StoredLogCache {
   /// values of `rotation` begin at different batches.
   void add_batches(const pb::OpenRequest& request, const std::string& host_name, size_t rotation,
                    pb::OpenReply& reply) const;
+  /// Requires that `host_name` owns the disk. Retries until the etcd with the pool's `secret` has
+  /// the batch, unless that exceeds a limit of protocol/write_replay.h.
+  void store_batch(const pb::UnsavedWrites& writes, const std::string& host_name,
+                   const std::string& secret);
 
  private:
   struct Batch {
@@ -46,6 +52,7 @@ class StoredLogCache {
     Task on_done;
   };
 
+  void commit_next_batch();
   void list_keys();
   void handle_keys(const std::vector<MetadataEntry>& entries);
   void read_missing_batches();
@@ -58,6 +65,10 @@ class StoredLogCache {
   MetadataStore& metadata_;
   /// By etcd key.
   std::map<std::string, Batch> batches_;
+  /// What `store_batch` has yet to commit, by etcd key.
+  std::map<std::string, pb::ReleasedWrites> unstored_batches_;
+  std::string secret_;
+  bool is_committing_ = false;
   /// The keys that the running poll has yet to read.
   std::set<std::string> missing_keys_;
   bool is_loaded_ = false;
@@ -68,6 +79,7 @@ class StoredLogCache {
   /// Pending between two polls.
   Timer poll_timer_{loop_, [this] { list_keys(); }};
   Timer waiter_timer_{loop_, [this] { run_waiters(0); }};
+  Timer commit_timer_{loop_, [this] { commit_next_batch(); }};
   Lifetime lifetime_;
 };
 

@@ -158,6 +158,11 @@ void answer_ping(const ServerContext& context, InboundConnection& connection,
       }
     }
   }
+  if (ping.has_unsaved_writes() &&
+      context.access.get_owner_name(ping.unsaved_writes().disk()) == connection.host_name) {
+    context.stored_logs.store_batch(ping.unsaved_writes(), connection.host_name,
+                                    context.access.get_secret());
+  }
   pb::ClientMessage reply = create_notice(context);
   // On a direct route, the host has checked the server's certificate.
   if (connection.channel->get_peer().role != Role::kHost) {

@@ -257,6 +257,15 @@ void GroupSync::collect_offers(const Extent& incoming) {
   if (plan_.mode == SyncMode::kMerge) {
     return;
   }
+  if (plan_.mode == SyncMode::kOffer) {
+    // This server drops its copy afterwards.
+    for (const Extent& local :
+         list_versions(context_.store, plan_.source.group, incoming.disk, incoming.range)) {
+      if (local.version.session < context_.store.get_fence(local.disk)) {
+        report_discarded_write(context_, plan_.source.group, incoming, local);
+      }
+    }
+  }
   for (const Extent& extent : list_offers(incoming)) {
     offered_extents_.push_back(extent);
     // No such write was in flight during the scan, and an older release ignores the offer. No such
@@ -302,7 +311,8 @@ void GroupSync::offer_extents(int member_index) {
   encode_group_epoch(plan_.source, scan.mutable_group());
   encode_key({.offset = kSectorBytes}, scan.mutable_end());
   for (const Extent& extent : offered_extents_) {
-    encode_extent(extent, scan.add_offered_extents());
+    encode_extent(extent,
+                  extent.is_in_doubt ? scan.add_offered_doubts() : scan.add_offered_extents());
   }
   links_.send_sync_request(
       server, std::move(request),

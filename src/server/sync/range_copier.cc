@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "protocol/session_codec.h"
 #include "server/device/index_access.h"
+#include "server/repair/rollback_repair.h"
 #include "server/requests/extent_merge.h"
 
 namespace flowdisk {
@@ -140,7 +141,13 @@ bool RangeCopier::store_extent(Extent extent, const Buffer& data) {
   // Any other member may lack the version that this one has replaced.
   const pb::Member* member = context_.maps.find_own_member(source_.group);
   extent.has_history = member != nullptr && is_full_copy(*member);
-  const auto should_replace = [&](const Extent& local) { return should_replace_(extent, local); };
+  const auto should_replace = [&](const Extent& local) {
+    const bool is_replaced = should_replace_(extent, local);
+    if (is_replaced) {
+      report_discarded_write(context_, source_.group, extent, local);
+    }
+    return is_replaced;
+  };
   return release_replaced_versions(context_.store, source_.group, extent, should_replace) &&
          merge_extent(context_.store, source_.group, extent, data, should_replace);
 }

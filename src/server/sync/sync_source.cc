@@ -200,7 +200,9 @@ void answer_offers(const ServerContext& context,
   }
   std::vector<Extent> extents;
   std::vector<StoredRange> ranges;
-  for (const pb::Extent& message : request.offered_extents()) {
+  auto offers = request.offered_extents();
+  offers.MergeFrom(request.offered_doubts());
+  for (const pb::Extent& message : offers) {
     if (is_valid_extent(message)) {
       const Extent& extent = extents.emplace_back(decode_extent(message));
       ranges.push_back({request.group().group(), extent.disk, extent.range});
@@ -232,19 +234,19 @@ void answer_scan(const ServerContext& context, const std::shared_ptr<InboundConn
       !can_serve(context, request.group())) {
     return on_done(scan_extents(context, request, range));
   }
-  pin_range(
-      context, {.job_class = JobClass::kRebuild}, connection, {range, kMaxScanExtents},
-      [context, connection, request,
-       on_done = std::move(on_done)](const Result<RangePin>& pin) mutable {
-        if (!pin || !connection->channel) {
-          return on_done(create_unavailable_reply());
-        }
-        pb::SyncReply reply = scan_extents(context, request, pin->range);
-        if (request.offered_extents().empty() || reply.status() == pb::SyncReply::UNAVAILABLE) {
-          return on_done(std::move(reply));
-        }
-        answer_offers(context, connection, request, std::move(reply), std::move(on_done));
-      });
+  pin_range(context, {.job_class = JobClass::kRebuild}, connection, {range, kMaxScanExtents},
+            [context, connection, request,
+             on_done = std::move(on_done)](const Result<RangePin>& pin) mutable {
+              if (!pin || !connection->channel) {
+                return on_done(create_unavailable_reply());
+              }
+              pb::SyncReply reply = scan_extents(context, request, pin->range);
+              if ((request.offered_extents().empty() && request.offered_doubts().empty()) ||
+                  reply.status() == pb::SyncReply::UNAVAILABLE) {
+                return on_done(std::move(reply));
+              }
+              answer_offers(context, connection, request, std::move(reply), std::move(on_done));
+            });
 }
 
 Version get_requested_version(const pb::FetchRequest& request) {

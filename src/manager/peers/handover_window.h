@@ -1,0 +1,61 @@
+// Decides for how long a host that has lost a disk may still hand over its replay log. The next
+// owner applies that log, so this is the last of the host's write access. See
+// journal/ACCESS-1-replay-log-of-a-former-owner.md.
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include "manager/catalog/catalog.h"
+#include "manager/leadership.h"
+
+namespace flowdisk {
+
+class PoolMonitor;
+
+/// The value is a decimal revision. The windows of the disk records up to it are closed.
+inline constexpr std::string_view kClosedHandoversKey = "/flowdisk/closed-handovers";
+
+class HandoverWindow {
+ public:
+  /// `closed_revision` is the value of `kClosedHandoversKey`, or 0.
+  HandoverWindow(EventLoop& loop, Leadership& leadership, Catalog& catalog, const PoolMonitor& pool,
+                 uint64_t closed_revision);
+
+  /// Returns true from the loss of `disk` by `host` until the pool has been settled for 5 to 10 s.
+  bool is_open(DiskId disk, const std::string& host) const {
+    const Loss loss{disk, host};
+    return current_.losses.contains(loss) || previous_.losses.contains(loss);
+  }
+
+ private:
+  /// A disk and the host that has lost it.
+  using Loss = std::pair<DiskId, std::string>;
+  /// The changes between two calls of `close_previous_period`.
+  struct Period {
+    absl::flat_hash_set<Loss> losses;
+    /// Of the records that name a previous host.
+    uint64_t max_revision = 0;
+
+    bool is_empty() const { return losses.empty() && max_revision == 0; }
+  };
+
+  void handle_change(const pb::DiskRecord* before, const pb::DiskRecord* after);
+  /// Returns true if etcd records each server's position, and no group may lack a write.
+  bool is_pool_settled() const;
+  void handle_tick();
+  void close_previous_period();
+
+  EventLoop& loop_;
+  Leadership& leadership_;
+  const PoolMonitor& pool_;
+  uint64_t closed_revision_;
+  Period current_;
+  Period previous_;
+  /// Consecutive, in the current period.
+  int settled_tick_count_ = 0;
+  bool is_committing_ = false;
+  Timer tick_timer_{loop_, [this] { handle_tick(); }};
+  Lifetime lifetime_;
+};
+
+}  // namespace flowdisk

@@ -1,0 +1,110 @@
+// What remains of a write that a rolled-back store lacks, while no session replays it.
+#include "simulation/open_bug.h"
+#include "simulation/write_replay_fixtures.h"
+
+namespace flowdisk::sim {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+constexpr const char* kDiscardEvent = "has discarded an unconfirmed write of disk 'disk-0'";
+
+/// The host has lost its power together with the servers. Server 0 holds the last write in doubt,
+/// and server 1 serves without it.
+class WriteInDoubtOnLatePartner : public ReplayTransfer {
+ protected:
+  void SetUp() override {
+    ReplayTransfer::SetUp();
+    ASSERT_TRUE(cluster.disk.write_range(kHole));
+    ASSERT_NO_FATAL_FAILURE(write_and_crash_servers());
+    host.crash(CrashKind::kPowerLoss);
+    roll_back_without_partner();
+  }
+
+  void start_partner() {
+    cluster.get_server(0).start();
+    cluster.run_for(20s);
+    ASSERT_TRUE(cluster.is_fully_replicated());
+  }
+
+  std::string list_events() { return cluster.call_api("GET", "/v1/events").body.dump(); }
+};
+
+TEST_F(WriteInDoubtOnLatePartner, IsRestoredBeforeTheNextSession) {
+  ASSERT_NO_FATAL_FAILURE(start_partner());
+  cluster.crash_and_evict(0);
+  host.start();
+  EXPECT_TRUE(cluster.disk.read_range({0, kHole.end()}));
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  EXPECT_THAT(list_events(), Not(HasSubstr(kDiscardEvent)));
+}
+
+TEST_F(WriteInDoubtOnLatePartner, SurvivesASessionThatHasNotReadIt) {
+  host.start();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  ASSERT_NO_FATAL_FAILURE(start_partner());
+  EXPECT_THAT(list_events(), HasSubstr(kDiscardEvent));
+  ASSERT_TRUE(cluster.read_block());
+  expect_unless_open_bug("STALE-32", cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_F(WriteInDoubtOnLatePartner, IsNeverReadAsOlderData) {
+  host.start();
+  ASSERT_TRUE(cluster.read_block());
+  ASSERT_NO_FATAL_FAILURE(start_partner());
+  EXPECT_THAT(list_events(), HasSubstr(kDiscardEvent));
+  expect_unless_open_bug("STALE-33", cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_F(ReplayTransfer, DiscardOfAWriteInDoubtIsNoEventBesideAContinuousCopy) {
+  cluster.leave_write_in_doubt(1);
+  cluster.crash_and_evict(1);
+  host.start();
+  cluster.run_for(5s);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  EXPECT_THAT(cluster.call_api("GET", "/v1/events").body.dump(), Not(HasSubstr(kDiscardEvent)));
+}
+
+/// The disk is detached, and only etcd knows that server 1 may lack its last write.
+class StoredLogOfDetachedDisk : public ReplayTransfer {
+ protected:
+  void SetUp() override {
+    ReplayTransfer::SetUp();
+    ASSERT_NO_FATAL_FAILURE(write_and_crash_servers());
+    ASSERT_NO_FATAL_FAILURE(detach_disk());
+    host.crash(CrashKind::kPowerLoss);
+  }
+
+  ApiResult abandon_partner(bool accepts_data_loss) {
+    return cluster.call_api("POST", "/v1/servers/server-0/abandon",
+                            {{"accept_data_loss", accepts_data_loss}});
+  }
+};
+
+TEST_F(StoredLogOfDetachedDisk, KeepsThePartnerUntilItsLossIsAccepted) {
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  for (const ApiResult& result :
+       {abandon_partner(false), cluster.call_api("DELETE", "/v1/servers/server-0")}) {
+    EXPECT_EQ(result.status, 409);
+    EXPECT_THAT(result.body.dump(), HasSubstr("the last writes of disk 'disk-0'"));
+  }
+  EXPECT_EQ(abandon_partner(true).status, 200);
+}
+
+TEST_F(StoredLogOfDetachedDisk, ReleasesThePartnerAfterAReplayThatFindsNoRollback) {
+  image = server.device.get_durable_image();
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_EQ(abandon_partner(false).status, 409);
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  cluster.run_for(5s);
+  EXPECT_EQ(abandon_partner(false).status, 200);
+  EXPECT_TRUE(cluster.read_block());
+  expect_no_error();
+}
+
+}  // namespace
+}  // namespace flowdisk::sim

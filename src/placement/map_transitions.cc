@@ -65,7 +65,12 @@ Result<> replace_last_copy(const pb::ClusterMap& map, pb::Group& group, std::str
   return {};
 }
 
-void mark_removed(pb::ServerEntry& entry) {
+void mark_removed(pb::ClusterMap& map, ServerId server) {
+  if (std::ranges::any_of(map.groups(),
+                          [&](const pb::Group& group) { return is_uncompared(group, server); })) {
+    record_lost_copy(map, server);
+  }
+  pb::ServerEntry& entry = *map.mutable_servers(static_cast<int>(server));
   entry.set_mode(pb::ServerEntry::REMOVED);
   entry.set_is_up(false);
   entry.set_down_reason("removed");
@@ -155,13 +160,18 @@ Result<pb::ClusterMap> remove_server(const pb::ClusterMap& map, std::string_view
         "server '{}' still holds data of {} groups; drain it and wait for the rebuild", name,
         needed_count);
   }
-  mark_removed(*next->mutable_servers(server));
+  mark_removed(*next, server);
   reconcile_groups(map, *next);
   return next;
 }
 
 Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_view name,
                                       bool accepts_data_loss) {
+  if (accepts_data_loss && !find_server(map, name)) {
+    if (pb::ClusterMap accepted = advance_epoch(map); accept_lost_copies(accepted, name)) {
+      return accepted;
+    }
+  }
   Result<pb::ClusterMap> next = drain_server(map, name);
   if (!next) {
     return next;
@@ -198,7 +208,10 @@ Result<pb::ClusterMap> abandon_server(const pb::ClusterMap& map, std::string_vie
                         map.servers(copies.front()).name(), name);
     }
   }
-  mark_removed(*next->mutable_servers(server));
+  mark_removed(*next, server);
+  if (accepts_data_loss) {
+    accept_lost_copies(*next, name);
+  }
   reconcile_groups(map, *next);
   return next;
 }

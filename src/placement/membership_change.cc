@@ -7,6 +7,7 @@
 #include "placement/map_transitions.h"
 #include "placement/merge.h"
 #include "placement/pool_version.h"
+#include "placement/unchecked_store.h"
 #include "placement/unused_epoch.h"
 #include "placement/voluntary_eviction.h"
 
@@ -65,6 +66,9 @@ void apply_join(pb::ClusterMap& next, const JoinRequest& request) {
   pb::ServerEntry& entry = *next.mutable_servers(request.server);
   if (is_restart(entry, request)) {
     const bool is_stale = is_store_stale(entry, request);
+    if (is_stale) {
+      record_lost_copy(next, request.server);
+    }
     for (pb::Group& group : *next.mutable_groups()) {
       restart_member(next.epoch(), group, request.server, is_stale);
       if (pb::Member* member = find_mutable_member(group, request.server);

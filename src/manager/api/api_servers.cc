@@ -235,6 +235,7 @@ Result<pb::ClusterMap> plan_drain(const ApiCall& call, const pb::ClusterMap& map
 
 Result<pb::ClusterMap> plan_removal(const ApiCall& call, const pb::ClusterMap& map) {
   FLOWDISK_RETURN_IF_ERROR(call.state.damage.check_not_awaited(call.name));
+  FLOWDISK_RETURN_IF_ERROR(call.state.released_writes.check_server_unneeded(map, call.name));
   Result<pb::ClusterMap> next = remove_server(map, call.name);
   // A failed server holds no group after the rebuild, and needs no drain.
   if (next && is_active(map, call.name)) {
@@ -265,6 +266,7 @@ Result<pb::ClusterMap> plan_abandonment(const ApiCall& call, const pb::ClusterMa
   FLOWDISK_RETURN_IF_ERROR(fields.finish());
   if (!accepts_data_loss) {
     FLOWDISK_RETURN_IF_ERROR(call.state.damage.check_not_awaited(call.name));
+    FLOWDISK_RETURN_IF_ERROR(call.state.released_writes.check_server_unneeded(map, call.name));
   }
   const std::optional<ServerId> server = find_server(map, call.name);
   if (!server || !map.servers(*server).is_up() || has_running_server(call.state, map)) {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "manager/catalog/catalog_keys.h"
+#include "manager/peers/handover_window.h"
 #include "protocol/metadata_keys.h"
 #include "protocol/write_replay.h"
 
@@ -31,6 +32,7 @@ std::vector<RangePager> list_ranges(const pb::LeaderRecord& leader) {
       {.start_key = std::string(kCapacityKey)}, {.start_key = std::string(kSecretKey)},
       {.start_key = std::string(kMapKey)}};
   ranges.insert(ranges.begin(), make_prefix_range(kReleasedWritePrefix, kPageBatchCount));
+  ranges.insert(ranges.begin(), {.start_key = std::string(kClosedHandoversKey)});
   if (leader.restore_epoch() != 0) {
     ranges.insert(ranges.begin(), make_prefix_range(kRevocationPrefix));
   }
@@ -100,6 +102,10 @@ Result<> StateLoader::load_entry(const MetadataEntry& entry) {
   } else if (entry.key == kCapacityKey && !state_.capacity.ParseFromString(entry.value)) {
     spdlog::warn("{}: the record {} is corrupt; measuring again", config_.name, entry.key);
     state_.capacity.Clear();
+  } else if (entry.key == kClosedHandoversKey &&
+             !absl::SimpleAtoi(entry.value, &state_.closed_handover_revision)) {
+    spdlog::warn("{}: ignoring the corrupt record {}", config_.name, entry.key);
+    state_.closed_handover_revision = 0;
   } else if (entry.key.starts_with(kReleasedWritePrefix) &&
              !state_.released_writes.emplace_back().ParseFromString(entry.value)) {
     return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry.key);

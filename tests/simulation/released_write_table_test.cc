@@ -63,6 +63,8 @@ TEST_F(ReleasedWriteTableTest, StoresNoBatchOfAnotherHostOrOfAnInvalidSize) {
 }
 
 TEST_F(ReleasedWriteTableTest, LimitsTheBytesOfOneHostAcrossLeaders) {
+  // The handover window stays open.
+  cluster.crash_all_servers();
   constexpr size_t kMaxBatchCount = 40 * kMiB / kMaxReleasedBatchBytes;
   EXPECT_EQ(send_batches("host-0", kMaxBatchCount + 1), kMaxBatchCount);
   cluster.find_leader()->restart();

@@ -1,5 +1,6 @@
 // The servers pass the replay log in etcd to a host that starts without a manager (STALE-27).
 #include "manager/catalog/catalog_keys.h"
+#include "protocol/channel.h"
 #include "simulation/write_replay_fixtures.h"
 
 namespace flowdisk::sim {
@@ -194,6 +195,31 @@ TEST_F(HostWithoutAManager, LeavesItsLogWithAServerDuringAnOutageOfEtcd) {
                                           [this] { cluster.get_metadata().set_available(true); });
   ASSERT_NO_FATAL_FAILURE(crash_servers_and_then_host());
   expect_wait_for_partner();
+}
+
+TEST_F(HostWithoutAManager, ServerStoresOnlyTheOwnersWritesUpToItsLimit) {
+  cluster.get_manager(0).crash();
+  const auto send_batches = [this](const std::string& host_name, size_t batch_count) {
+    SimProcess process(cluster.get_simulation(), "raw-host");
+    const auto network = cluster.get_network().attach(process, {Role::kHost, host_name});
+    Channel channel(
+        network->connect(server.config.listen_addresses[0], {.peer = {Role::kServer, "server-1"}}),
+        {.on_frame = [](Frame&) -> Result<> { return {}; }, .on_closed = [](const Error&) {}});
+    pb::ClientMessage message;
+    pb::UnsavedWrites& writes = *message.mutable_ping()->mutable_unsaved_writes();
+    writes.set_disk(cluster.disk.get_id());
+    for (size_t index = 0; index < batch_count; ++index) {
+      writes.set_records(fmt::format("{:<{}}", index, kMaxReleasedBatchBytes));
+      channel.send(MessageType::kClient, message);
+      cluster.run_for(50ms);
+    }
+    cluster.run_for(2s);
+  };
+  send_batches("host-1", 1);
+  EXPECT_EQ(count_stored_batches(), 0);
+  constexpr size_t kMaxBatchCount = kMaxReleasedHostBytes / kMaxReleasedBatchBytes;
+  send_batches("host-0", kMaxBatchCount + 1);
+  EXPECT_EQ(count_stored_batches(), kMaxBatchCount);
 }
 
 TEST_F(HostWithoutAManager, StoresNothingThroughTheServersWithAWritableStateFile) {

@@ -61,7 +61,7 @@ TEST_F(WriteInDoubtOnLatePartner, IsNeverReadAsOlderData) {
 TEST_F(ReplayTransfer, DiscardOfAWriteInDoubtIsNoEventBesideAContinuousCopy) {
   cluster.leave_write_in_doubt(1);
   cluster.crash_and_evict(1);
-  host.start();
+  cluster.move_disk();
   cluster.run_for(5s);
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
   EXPECT_THAT(cluster.call_api("GET", "/v1/events").body.dump(), Not(HasSubstr(kDiscardEvent)));

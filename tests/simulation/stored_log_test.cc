@@ -154,10 +154,8 @@ TEST_F(ReplayTransfer, StoredLogOutlastsAPartnerThatFailsAfterTheOpen) {
 }
 
 /// Host 0 reaches servers 2 and 3, which run throughout, but no manager.
-class HostWithoutAManager : public ReplayTransfer {
+class HostWithoutAManager : public WriteReplay {
  protected:
-  void SetUp() override { WriteReplay::SetUp(); }
-
   /// Host 0 loses power 5 s after both servers of a write. Server 1 then starts from `image`.
   void crash_servers_and_then_host() {
     ASSERT_TRUE(cluster.write_block());

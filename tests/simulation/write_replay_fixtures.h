@@ -60,6 +60,11 @@ class WriteReplay : public testing::Test {
     });
   }
 
+  size_t count_stored_batches() {
+    const std::string prefix(kReleasedWritePrefix);
+    return cluster.get_metadata().read_now({prefix, prefix + '~'}).size();
+  }
+
   std::set<uint64_t> replayed_sequences;
   SingleGroupCluster cluster;
   ServerNode& server = cluster.get_server(1);
@@ -101,11 +106,6 @@ class ReplayTransfer : public WriteReplay {
     for (const CoordinatorNode* node : cluster.get_coordinators()) {
       cluster.get_network().block_both_ways({"host-0", node->get_name()});
     }
-  }
-
-  size_t count_stored_batches() {
-    const std::string prefix(kReleasedWritePrefix);
-    return cluster.get_metadata().read_now({prefix, prefix + '~'}).size();
   }
 
   void migrate_disk() {

@@ -4,6 +4,7 @@
 
 #include "manager/catalog/catalog_keys.h"
 #include "manager/catalog/event_log.h"
+#include "manager/peers/handover_window.h"
 #include "placement/map_transitions.h"
 #include "placement/pool_version.h"
 #include "protocol/layer_table.h"
@@ -202,11 +203,13 @@ TEST_F(SnapshotFamily, HookCannotAttachAClone) {
   EXPECT_EQ(response->status, 403) << response->body;
 }
 
-/// Returns the size of what etcd, the agents and the stores keep, apart from data and events.
+/// Returns the size of what etcd, the agents and the stores keep, apart from data, events and one
+/// fixed key that appears some seconds after the first detachment.
 std::vector<size_t> measure_records(SnapshotPool& pool) {
   pool.run_for(5s);
-  std::vector<size_t> sizes{pool.count_keys("") - pool.count_keys(kEventPrefix),
-                            pool.get_host(1).state_file.contents.size()};
+  std::vector<size_t> sizes{
+      pool.count_keys("") - pool.count_keys(kEventPrefix) - pool.count_keys(kClosedHandoversKey),
+      pool.get_host(1).state_file.contents.size()};
   for (ServerNode* server : pool.get_servers()) {
     sizes.push_back(0);
     server->get_role().get_store()->visit_fences([&](DiskId, Session) { ++sizes.back(); });

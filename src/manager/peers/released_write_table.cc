@@ -16,6 +16,8 @@ namespace {
 
 static_assert(kMaxReleasedHostBytes < PeerTable::kMaxBulkBytes);
 constexpr Duration kAdoptionInterval = 5s;
+/// After a host was without a manager. A server may still be retrying its commit at the first.
+constexpr int kListingCount = 3;
 constexpr Duration kPurgeInterval = 60s;
 
 size_t get_charged_bytes(const pb::ReleasedWrites& message) {
@@ -82,6 +84,15 @@ Result<> ReleasedWriteTable::check_server_unneeded(const pb::ClusterMap& map,
 }
 
 void ReleasedWriteTable::list_stored_keys() {
+  if (!std::ranges::all_of(
+          std::views::keys(catalog_.get_disks_by_host()),
+          [this](const std::string& host) { return peers_.is_connected(Role::kHost, host); })) {
+    due_listing_count_ = kListingCount;
+  }
+  if (due_listing_count_ == 0) {
+    return adoption_timer_.start_after(kAdoptionInterval);
+  }
+  --due_listing_count_;
   const std::string prefix(kReleasedWritePrefix);
   metadata_.read({.start_key = prefix, .end_key = prefix + '~', .omits_values = true},
                  lifetime_.guard([this](Result<std::vector<MetadataEntry>> entries) {
@@ -214,6 +225,9 @@ void ReleasedWriteTable::erase_purged_disks() {
 
 void ReleasedWriteTable::send_batches(const pb::DiskRecord& disk, const Identity& receiver,
                                       bool repeats_sent) {
+  if (repeats_sent && receiver.role == Role::kHost) {
+    due_listing_count_ = kListingCount;
+  }
   for (auto entry = batches_.lower_bound({disk.id(), 0});
        entry != batches_.end() && entry->first.first == disk.id(); ++entry) {
     pb::ReleasedWrites& batch = entry->second.message;

@@ -69,6 +69,8 @@ class ReleasedWriteTable {
   /// Each is to be put into etcd if it is in `batches_` and at risk, and otherwise to be deleted.
   std::set<Key> dirty_keys_;
   bool is_committing_ = false;
+  /// Of `list_stored_keys`. 0 while every disk's host has been connected for a while.
+  int due_listing_count_ = 0;
   Timer commit_timer_{loop_, [this] { commit_next_batch(); }};
   Timer purge_timer_{loop_, [this] { erase_purged_disks(); }};
   Timer adoption_timer_{loop_, [this] { list_stored_keys(); }};

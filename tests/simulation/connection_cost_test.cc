@@ -109,7 +109,8 @@ class CostlyHandshakes : public testing::Test {
   /// Each host also connects to the manager.
   static constexpr uint64_t kNeededCount = kHostCount * (kServerCount + 1);
 
-  CostlyHandshakes() { cluster.run_for(1s); }
+  /// The pool's own start opens connections for over 1 s, which must not count as the hosts'.
+  CostlyHandshakes() { cluster.run_for(4s); }
   void raise_handshake_cost() { cluster.get_network().get_options().handshake_cost = 100ms; }
 
   SimCluster cluster{{.server_count = kServerCount, .host_count = kHostCount}};

@@ -64,7 +64,10 @@ class RestoreReconciler {
   void repeat_later_commands(const pb::DiskRecord& stored, uint64_t reported_revision,
                              uint64_t revision, pb::DiskRecord& disk) const;
   /// Returns the record of a disk that was created after the backup, or nothing.
-  std::optional<pb::DiskRecord> recover_disk(const pb::Attachment& attachment) const;
+  std::optional<pb::DiskRecord> recover_disk(const pb::Attachment& attachment,
+                                             const CatalogChange& change) const;
+  /// Gives `disk` the rates of `attachment`, and its aggregated policy if the catalog has that.
+  void adopt_policy(const pb::Attachment& attachment, pb::DiskRecord& disk) const;
 
   const Catalog& catalog_;
   CatalogWriter& writer_;

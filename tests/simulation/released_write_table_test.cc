@@ -4,6 +4,7 @@
 #include "manager/catalog/catalog_keys.h"
 #include "protocol/manager_link.h"
 #include "protocol/write_replay.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -71,6 +72,16 @@ TEST_F(ReleasedWriteTableTest, LimitsTheBytesOfOneHostAcrossLeaders) {
   cluster.run_for(10s);
   EXPECT_EQ(send_batches("host-0", kMaxBatchCount + 1), kMaxBatchCount);
   EXPECT_EQ(count_stored_batches(), kMaxBatchCount);
+}
+
+// Its records may be invented, and the next owner would apply them.
+TEST_F(ReleasedWriteTableTest, StoresNoBatchOfAHostThatHasBeenFenced) {
+  cluster.get_host(1).start();
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  ASSERT_TRUE(cluster.read_block());
+  cluster.get_host(1).crash();
+  send_batches("host-0", 1);
+  expect_unless_open_bug("ACCESS-1", count_stored_batches(), testing::Eq(size_t{0}));
 }
 
 TEST_F(ReleasedWriteTableTest, StoresNoLateBatchOfTheFormerOwnerUnderAnyLeader) {

@@ -67,6 +67,18 @@ TEST_F(ReplayTransfer, DiscardOfAWriteInDoubtIsNoEventBesideAContinuousCopy) {
   EXPECT_THAT(cluster.call_api("GET", "/v1/events").body.dump(), Not(HasSubstr(kDiscardEvent)));
 }
 
+TEST_F(ReplayTransfer, RefusesToAbandonThePartnerWhileTheHostIsDown) {
+  ASSERT_NO_FATAL_FAILURE(write_and_crash_servers());
+  host.crash();
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  const int status = cluster.call_api("POST", "/v1/servers/server-0/abandon").status;
+  host.start();
+  cluster.read_block();
+  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+  expect_unless_open_bug("ADMIN-70", status, testing::Eq(409));
+}
+
 /// The disk is detached, and only etcd knows that server 1 may lack its last write.
 class StoredLogOfDetachedDisk : public ReplayTransfer {
  protected:

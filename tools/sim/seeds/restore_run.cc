@@ -46,6 +46,8 @@ struct Image {
   /// The servers know its size.
   bool has_stored_size = false;
   bool has_snapshots = false;
+  /// To which it has ever been attached.
+  std::set<std::string> hosts;
 
   uint64_t get_size() const { return text.size() * kCharacterBytes; }
 };
@@ -66,8 +68,10 @@ class RestoreRun {
       for (int count = 0; count < kOperationCount; ++count) {
         run_operation();
         check_listings();
+        check_readers();
       }
       restore_backup();
+      check_readers();
     } catch (const Violation& violation) {
       spdlog::error("violation: {}", violation.what());
       result_.violations.emplace_back(violation.what());
@@ -185,7 +189,7 @@ class RestoreRun {
       ++result_.counters[Counter::kSnapshots];
       Image& image = get_image(disk);
       image.is_stored = image.has_stored_size = image.has_snapshots = true;
-      add_image(cluster_.call_api("GET", "/v1/snapshots/" + name).body, image);
+      add_image(cluster_.call_api("GET", "/v1/snapshots/" + name).body, {.text = image.text});
     }
   }
 
@@ -258,6 +262,7 @@ class RestoreRun {
       attachment = try_request("POST", get_path(item) + "/attach",
                                {{"host", body["host"]}, {"force", true}});
     }
+    get_image(item).hosts.insert(body.at("host"));
     expect(attachment.has_value(), "cannot attach {}: {}", get_path(item), last_refusal_);
     {
       const std::string uri = attachment.value_or(Json()).at("nbd_uri");
@@ -308,6 +313,20 @@ class RestoreRun {
     }
     for (const auto& [id, image] : images_) {
       expect(!image.is_live || ids.contains(id), "{} with '{}' is not listed", id, image.text);
+    }
+  }
+
+  /// The name of each reader leads to a snapshot that was attached to its host.
+  void check_readers() {
+    for (const Json& flow : list_items("flows")) {
+      const std::string name = flow.at("name");
+      if (const size_t separator = name.rfind('@'); separator != std::string::npos) {
+        const ApiResult snapshot =
+            cluster_.call_api("GET", "/v1/snapshots/" + name.substr(0, separator));
+        expect(snapshot.status == 200 &&
+                   get_image(snapshot.body).hosts.contains(name.substr(separator + 1)),
+               "the name of reader {} leads to {}", name, snapshot.body.dump());
+      }
     }
   }
 

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "placement/membership_change.h"
 #include "placement/merge.h"
 #include "placement/neighborhood.h"
+#include "protocol/metadata_history.h"
 #include "protocol/metadata_keys.h"
 #include "server/requests/extent_merge.h"
 #include "server/sync/journal_cursor.h"
@@ -20,7 +22,8 @@ static_assert(kMaxMapBytes <= store::kMaxLabelBytes);
 /// servers of a large pool pass on what they find, and together poll as often as a small pool.
 constexpr Duration kPollInterval = 2s;
 constexpr Duration kFirstMapPollInterval = 200ms;
-/// The saved map serves a metadata restore only: a restarted server joins through etcd.
+/// The saved map serves a metadata restore, and the check of etcd's history. A restarted server
+/// joins through etcd.
 constexpr Duration kSaveDelay = 1s;
 constexpr int kMaxAttemptCount = 8;
 constexpr Duration kRetryJitterPerAttempt = 15ms;
@@ -64,7 +67,7 @@ MetadataTransaction::Condition create_map_condition(const MetadataEntry& stored_
           .value_prefix = stored_map.value.substr(0, kPrefixBytes)};
 }
 
-MapReplica::MapReplica(EventLoop& loop, MetadataStore& metadata, BlockStore& store,
+MapReplica::MapReplica(EventLoop& loop, HistoryGuard& metadata, BlockStore& store,
                        std::string server_name, Callbacks callbacks)
     : loop_(loop),
       metadata_(metadata),
@@ -110,12 +113,18 @@ void MapReplica::offer_map(pb::ClusterMap map) {
   if (!own_id) {
     return;
   }
+  if (const Result<> saved = check_saved_epoch(map.servers(*own_id), saved_epoch_); !saved) {
+    callbacks_.on_fatal_error(saved.error());
+    return;
+  }
   if (map_ && has_joined() && map.servers(own_id_).incarnation() != incarnation_) {
     fail("was replaced by another process with the same name");
     return;
   }
   const bool has_server_changed = !map_ || !have_same_processes(*map_, map);
   own_id_ = *own_id;
+  metadata_.record_map(map);
+  map.clear_saved_position();
   map_ = std::move(map);
   ++adopted_count_;
   // A commit before the join would raise the durable position, and could hide a rollback.
@@ -159,11 +168,19 @@ void MapReplica::drop_copies_from_before_losses() {
   }
 }
 
+void MapReplica::save_position() {
+  if (has_joined() && is_later_term(get_position().term(), saved_term_)) {
+    save_map();
+  }
+}
+
 void MapReplica::save_map() {
   save_timer_.cancel();
   saved_epoch_ = map_->epoch();
+  saved_term_ = get_position().term();
   pb::ClusterMap label_fields;
   label_fields.set_saving_incarnation(incarnation_);
+  *label_fields.mutable_saved_position() = get_position();
   std::string label = map_->SerializeAsString();
   if (label.size() + label_fields.ByteSizeLong() <= kMaxMapBytes) {
     label_fields.AppendToString(&label);

@@ -1,9 +1,9 @@
-# RESTORE-44, RESTORE-54: a restore loses the seal of an unused disk
+# RESTORE-44, RESTORE-54, RESTORE-55: a restore loses the seal of an unused disk
 
 Found by independent tests of snapshots, of the operator's tools and of restores on a real cluster (model-labelled).
 
-- **Symptom:** After a restore, a running clone showed its origin's later writes, or hung once the origin was purged (RESTORE-44).
-  The next snapshot got the lost one's id, and `export --backing` accepted the wrong file (RESTORE-54).
+- **Symptom:** After a restore, a running clone showed its origin's later writes (RESTORE-44), or hung once the origin was purged (RESTORE-54).
+  The next snapshot got the lost one's id, and `export --backing` accepted the wrong file (RESTORE-55).
 - **Cause:** A disk without a session since its last snapshot was sealed only in etcd. Servers learned of that by their poll, and saved nothing for a disk without a fence.
 - **Fix:** Every snapshot is sealed by a session. A server also saves the layer state of a disk without a session, under a fence below all sessions, which covers the snapshots of 0.3.0.
   The sealer's attach epoch would end a hook's right to attach a blank disk, so `blank_attach_epoch` follows it.

@@ -74,7 +74,7 @@ def main(is_control):
             time.sleep(3)
             pool.control("stop", "manager-0")
             start_manager_with_first_server(pool, "server-1")
-        (orphan,) = pool.get_json("orphan", "list")
+        (orphan,) = [item for item in pool.get_json("orphan", "list") if item["id"] == disk_id]
         print(f"the orphan of a disk of {DISK_SIZE} is {orphan}")
         # With incomplete ancestors, `min_size_bytes` exceeds the disk's size.
         run_until_success(pool, "orphan", "recover", disk_id, "vm", "--size", "64M")

@@ -1,5 +1,6 @@
 // A metadata restore keeps the identifier, the size and the contents of each disk and snapshot.
 #include "sim/cluster/metadata_backup.h"
+#include "simulation/open_bug.h"
 #include "simulation/snapshot_pool.h"
 
 namespace flowdisk::sim {
@@ -156,6 +157,19 @@ TEST_F(RestoreIdentity, DeletedDiskOfTheBackupKeepsTheRatesOfItsAttachment) {
   pool.attach_export("vm");
   restore_backup();
   EXPECT_EQ(pool.get_json("disks/vm").at("reservation"), 300);
+}
+
+TEST_F(RestoreIdentity, DiskThatWasUsedAfterALostPurgeSurvivesTheBackupOfThatPurge) {
+  pool.create_disk("scratch", "ssss");
+  backup = read_metadata(pool);
+  pool.send_request("DELETE", "disks/scratch", {{"purge", true}});
+  std::vector<MetadataEntry> newer_backup = read_metadata(pool);
+  restore_backup(0s);
+  CharacterClient client(pool, pool.attach_export("scratch"));
+  client.write_text("n");
+  backup = std::move(newer_backup);
+  restore_backup();
+  expect_unless_open_bug("RESTORE-57", client.read_text(), testing::Eq("nsss"));
 }
 
 class SecondRestore : public RestoreIdentity, public testing::WithParamInterface<bool> {};

@@ -46,6 +46,7 @@ struct Image {
   /// The servers know its size.
   bool has_stored_size = false;
   bool has_snapshots = false;
+  bool was_purged = false;
   /// To which it has ever been attached.
   std::set<std::string> hosts;
 
@@ -215,16 +216,18 @@ class RestoreRun {
     return list_items("snapshots?disk=" + disk.at("name").get<std::string>());
   }
 
-  void delete_disk(const Json& disk) {
+  void delete_disk(const Json& disk) { remove_disk(disk, random_.generate_bool(0.5)); }
+
+  void remove_disk(const Json& disk, bool is_purged) {
     Json items = list_snapshots(disk);
     items.push_back(disk);
     std::ranges::for_each(items, std::bind_front(&RestoreRun::detach_export, this));
-    const bool is_purged = random_.generate_bool(0.5);
     if (try_publication("DELETE", get_path(disk), {{"purge", is_purged}})) {
       for (const Json& item : items) {
         get_image(item).is_live = false;
         get_image(item).is_stored &= !is_purged;
       }
+      get_image(disk).was_purged = is_purged;
     }
   }
 
@@ -392,6 +395,13 @@ class RestoreRun {
     wait_for_reconciliation();
     adopt_listings();
     check_listings();
+    // The step of operations.md for a purge that no server had stored. See RESTORE-57.
+    for (const Json& disk : list_items("disks")) {
+      if (get_image(disk).was_purged) {
+        check_contents(disk);
+        remove_disk(cluster_.call_api("GET", "/v1/" + get_path(disk)).body, /*is_purged=*/true);
+      }
+    }
     for (const Json& item : list_images()) {
       // The others stay without a session.
       if (random_.generate_bool(0.6)) {

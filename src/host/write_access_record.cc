@@ -1,5 +1,9 @@
 #include "host/write_access_record.h"
 
+#include <algorithm>
+
+#include "runtime/process_name.h"
+
 namespace flowdisk::host {
 namespace {
 
@@ -24,6 +28,35 @@ StoredConnection encode_connection(const frontend::RankedConnection& connection)
   return stored;
 }
 
+bool has_process(const pb::StoredWriteAccess& record, const std::string& process) {
+  return record.writer().process() == process ||
+         std::ranges::count(record.connections(), process, &StoredConnection::process) > 0;
+}
+
+/// An agent of release 0.2.1 stores no order, but the processes of its NBD clients and its guest,
+/// which has written last or uses vhost-user. Each of the others may be a former writer.
+void infer_write_access(HostContext& context, const std::string& guest_process,
+                        pb::StoredDisk& stored) {
+  pb::StoredWriteAccess record = stored.write_access();
+  uint64_t serial_number = record.revision();
+  for (const std::string& process : stored.client_processes()) {
+    if (process != guest_process && is_unique_process(process)) {
+      ++serial_number;
+      *record.add_connections() =
+          encode_connection({.rank = {serial_number, serial_number},
+                             .process = process,
+                             .write_history = frontend::WriteHistory::kInherited});
+    }
+  }
+  if (serial_number != record.revision()) {
+    record.set_revision(++serial_number);
+    *record.mutable_writer() =
+        encode_connection({.rank = {serial_number, serial_number}, .process = guest_process});
+    record.set_writer_description(context.describe_process(guest_process));
+    *stored.mutable_write_access() = std::move(record);
+  }
+}
+
 }  // namespace
 
 WriteAccessRecord::WriteAccessRecord(HostContext& context, pb::StoredDisk& stored,
@@ -36,6 +69,17 @@ WriteAccessRecord::WriteAccessRecord(HostContext& context, pb::StoredDisk& store
     latest.set_foreign_generation(
         std::max(latest.foreign_generation(), stored.write_access().foreign_generation()));
     *stored.mutable_write_access() = std::move(latest);
+  }
+  if (!may_be_resumed) {
+    return;
+  }
+  const std::string linked_process = context.guest_links.load_process(socket_path_);
+  const std::string guest_process =
+      linked_process.empty() ? stored.writer_process() : linked_process;
+  // Any later release records a running guest's connection. An older record predates a rollback.
+  if (is_unique_process(guest_process) && !has_process(stored.write_access(), guest_process) &&
+      (!stored.has_write_access() || context.is_process_running(guest_process))) {
+    infer_write_access(context, guest_process, stored);
   }
 }
 

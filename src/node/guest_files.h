@@ -6,5 +6,8 @@
 namespace flowdisk {
 
 GuestLinks create_guest_links();
+/// Returns true if the peer of `socket`, an NBD connection, has written, and all its connections
+/// have lost their write access.
+bool is_former_writer(int socket);
 
 }  // namespace flowdisk

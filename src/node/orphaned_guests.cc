@@ -14,6 +14,7 @@
 #include "linux/network/unix_socket.h"
 #include "node/connection_transfer.h"
 #include "node/device_setup.h"
+#include "node/guest_files.h"
 #include "node/orphaned_rings.h"
 #include "vhost/client.h"
 
@@ -265,7 +266,9 @@ class OrphanedStreamList {
       }
     }
     streams_.remove_if([&](OrphanedStream& stream) {
-      return !stream.advance_transfer() || (now > export_deadline_ && !stream.has_listener());
+      // An agent of 0.2.1 would give any reconnection the write access.
+      return !stream.advance_transfer(is_former_writer) ||
+             (now > export_deadline_ && !stream.has_listener());
     });
   }
 

@@ -21,13 +21,22 @@ struct SharedSegment::Contents {
 };
 
 Result<std::shared_ptr<SharedSegment>> SharedSegment::attach_segment(const std::string& name) {
+  return open_segment(name, IPC_CREAT | SHM_NORESERVE | 0600);
+}
+
+std::shared_ptr<SharedSegment> SharedSegment::find_segment(const std::string& name) {
+  return open_segment(name, 0).value_or(nullptr);
+}
+
+Result<std::shared_ptr<SharedSegment>> SharedSegment::open_segment(const std::string& name,
+                                                                   int flags) {
   uint64_t name_hash = geteuid();
   for (const char character : name) {
     name_hash = mix_bits(name_hash + static_cast<unsigned char>(character));
   }
   // Key 0 is IPC_PRIVATE.
   const auto key = static_cast<key_t>(name_hash | 1);
-  const int id = shmget(key, sizeof(Contents), IPC_CREAT | SHM_NORESERVE | 0600);
+  const int id = shmget(key, sizeof(Contents), flags);
   shmid_ds status{};
   if (id < 0 || shmctl(id, IPC_STAT, &status) != 0) {
     return make_system_error(errno, "cannot open the shared memory segment of", name);

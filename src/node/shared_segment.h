@@ -13,6 +13,8 @@ class SharedSegment {
  public:
   /// Finds or creates the segment of this user with `name`. Fails if another has taken its key.
   static Result<std::shared_ptr<SharedSegment>> attach_segment(const std::string& name);
+  /// Like `attach_segment`, but returns null instead of a new segment or an error.
+  static std::shared_ptr<SharedSegment> find_segment(const std::string& name);
   SharedSegment(const SharedSegment&) = delete;
   SharedSegment& operator=(const SharedSegment&) = delete;
   ~SharedSegment();
@@ -24,6 +26,9 @@ class SharedSegment {
 
  private:
   struct Contents;
+
+  /// `flags` are those of shmget(2).
+  static Result<std::shared_ptr<SharedSegment>> open_segment(const std::string& name, int flags);
 
   SharedSegment(int id, Contents* contents) : id_(id), contents_(contents) {}
 

@@ -58,13 +58,13 @@ OrphanedStream::OrphanedStream(OrphanedSocket orphan, uint64_t holder_id)
       path_(get_socket_path(socket_.get())),
       holder_id_(holder_id) {}
 
-bool OrphanedStream::advance_transfer() {
+bool OrphanedStream::advance_transfer(absl::FunctionRef<bool(int socket)> must_not_reconnect) {
   if (channel_.is_open()) {
     std::byte reply{};
     const ssize_t size = recv(channel_.get(), &reply, sizeof(reply), MSG_DONTWAIT);
     if (size > 0) {
       // Only an agent that accepts no transfer sends anything.
-      return false;
+      return must_not_reconnect(socket_.get()) && is_valid();
     }
     if (size == 0 || errno != EAGAIN) {
       channel_ = {};

@@ -27,8 +27,9 @@ class OrphanedStream {
 
   /// Returns true while a transfer waits for an agent that listens on the stream's path.
   bool has_listener() const { return channel_.is_open(); }
-  /// Does not block. Returns false if this process must close its copy now.
-  bool advance_transfer();
+  /// Does not block. Returns false if this process must close its copy now. If an agent accepts no
+  /// transfer, the stream closes unless `must_not_reconnect` returns true for its socket.
+  bool advance_transfer(absl::FunctionRef<bool(int socket)> must_not_reconnect);
 
  private:
   /// Returns false once an agent has taken the stream over, or the peer has closed it.

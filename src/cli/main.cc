@@ -2,6 +2,7 @@
 
 #include "cli/commands.h"
 #include "config/failure.h"
+#include "node/holder_process.h"
 
 namespace flowdisk {
 namespace {
@@ -42,6 +43,9 @@ Command create_root_command() {
 
 int main(int argc, char** argv) {
   try {
+    if (argc > 0 && argv[0] == flowdisk::kSocketHolderName) {
+      flowdisk::run_socket_holder(std::span(argv, argc).subspan(1));
+    }
     flowdisk::run_command_line(flowdisk::create_root_command(), argc, argv);
     if (std::fflush(stdout) != 0) {
       throw flowdisk::Failure("cannot write standard output: {}", flowdisk::describe_errno());

@@ -39,6 +39,8 @@ class AttachedDisk {
   /// Applies `HostContext::grant_per_weight`.
   void apply_grant();
   void report_status();
+  /// See `RequestPipeline::prevent_write_repetitions`.
+  void prevent_write_repetitions() { pipeline_.prevent_write_repetitions(); }
 
   /// Returns `rate`, or the disk's IOPS limit if that is lower.
   double clamp_to_limit(double rate) const;

@@ -91,6 +91,13 @@ class Agent final : public HostAgent {
 
   bool is_manager_connected() const override { return manager_->is_connected(); }
 
+  void set_holder_problem(std::string problem) override {
+    if (problem != holder_problem_) {
+      holder_problem_ = std::move(problem);
+      report_holder_problem();
+    }
+  }
+
   void run_after_exports(Task task) override { context_.pacer.run_task(std::move(task)); }
 
   std::string encode_replay_log() const override { return handover_.encode_log(); }
@@ -170,6 +177,31 @@ class Agent final : public HostAgent {
     clients_.handle_manager_connected();
     reporter_.handle_manager_connected();
     events_.send_events();
+    if (!holder_problem_.empty()) {
+      report_holder_problem();
+    }
+  }
+
+  void report_holder_problem() {
+    pb::ControlMessage message;
+    message.set_holder_problem(holder_problem_);
+    manager_->send(message);
+  }
+
+  /// Another process of this host has the same export generation, so no attachment shows that it
+  /// may have written after a write that its session has fenced here.
+  void handle_host_connection(const pb::ControlMessage& message) {
+    const pb::HostConnection& connection = message.host_connection();
+    const pb::HostConnection previous = std::exchange(latest_connection_, connection);
+    const uint64_t own_number =
+        previous.leader_epoch() == connection.leader_epoch() ? previous.number() : 0;
+    // The connections before this process's first one are those of its predecessors.
+    if (previous.number() != 0 && connection.confirmed_number() > own_number) {
+      for (const auto& [id, disk] : disks_.get_disks()) {
+        disk->prevent_write_repetitions();
+      }
+    }
+    manager_->send(message);
   }
 
   void handle_message(const pb::ControlMessage& message) {
@@ -183,6 +215,8 @@ class Agent final : public HostAgent {
         clients_.handle_complete_update();
       }
       context_.pacer.run_task([this] { sharing_.handle_attachments_changed(); });
+    } else if (message.has_host_connection()) {
+      handle_host_connection(message);
     } else if (message.has_released_writes()) {
       handover_.import_batch(message.released_writes());
     } else if (message.has_released_writes_acknowledgement()) {
@@ -242,6 +276,8 @@ class Agent final : public HostAgent {
   ReservationSharing sharing_{context_, disks_};
   bool is_state_unreadable_ = false;
   uint64_t stored_pool_id_ = 0;
+  std::string holder_problem_;
+  pb::HostConnection latest_connection_;
   Timer restore_timer_;
 };
 

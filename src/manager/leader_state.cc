@@ -46,6 +46,7 @@ void LeaderState::handle_connected(const Identity& peer) {
   if (peer.role == Role::kHost) {
     // The connection may replace one whose end this manager has not seen.
     handle_disconnected(peer);
+    host_processes.handle_host_connected(peer.name);
     clients.handle_host_connected(peer.name);
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);
@@ -89,6 +90,10 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (is_host && message.has_client_report()) {
     clients.handle_report(peer.name, message.client_report());
     failures.handle_report(peer.name, message.client_report());
+  } else if (is_host && message.has_host_connection()) {
+    host_processes.handle_confirmation(peer.name, message.host_connection());
+  } else if (is_host && message.has_holder_problem()) {
+    host_processes.set_holder_problem(peer.name, message.holder_problem());
   } else if (is_host && message.has_inventory()) {
     reconciler.handle_inventory(peer.name, message.inventory());
   } else if (is_host && message.has_event_report()) {

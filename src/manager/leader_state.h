@@ -14,6 +14,7 @@
 #include "manager/catalog/state_loader.h"
 #include "manager/peers/attachment_feed.h"
 #include "manager/peers/client_table.h"
+#include "manager/peers/host_process_table.h"
 #include "manager/peers/revocation_feed.h"
 #include "manager/pool/copy_separator.h"
 #include "manager/pool/pool_monitor.h"
@@ -57,6 +58,7 @@ struct LeaderState {
   ReleasedWriteTable released_writes;
   AttachmentFeed feed;
   ClientTable clients{peers};
+  HostProcessTable host_processes{peers, epoch};
   FailureTable failures{loop, flows, events};
   AccessTable access;
   OrphanTable orphans;

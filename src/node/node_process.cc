@@ -11,7 +11,6 @@
 #include <ctime>
 #include <future>
 #include <set>
-#include <thread>
 
 #include "api/api_server.h"
 #include "base/page_pool.h"
@@ -36,9 +35,9 @@
 #include "node/background_log.h"
 #include "node/etcd_member.h"
 #include "node/guest_files.h"
+#include "node/holder_process.h"
 #include "node/injected_faults.h"
 #include "node/node_prober.h"
-#include "node/orphaned_guests.h"
 #include "node/replay_log_storage.h"
 #include "node/revocation_replica.h"
 #include "node/socket_guard.h"
@@ -81,34 +80,6 @@ std::vector<std::string> list_names(const ClusterConfig& cluster, NodeRole role)
   return names;
 }
 
-/// The body of the socket holder's process.
-void run_socket_holder(const NodeEntry& node, const HeartbeatCounter& heartbeats,
-                       SocketInbox& inbox) {
-  StalledLogSaver saver =
-      create_stalled_log_saver(node.state_directory, node.socket_directory, inbox.get_id());
-  std::promise<void> agent_end;
-  // A file system that hangs must not delay the guests.
-  const std::jthread log_thread([&, end = agent_end.get_future()] {
-    while (end.wait_for(kAgentHeartbeatInterval) == std::future_status::timeout) {
-      saver.check_agent(heartbeats);
-    }
-    if (ReplayLogStorage(node.state_directory, node.socket_directory).save_orphaned_records()) {
-      saver.remove_file();
-    }
-  });
-  serve_orphaned_guests(inbox, node.socket_directory.native(), [&] { agent_end.set_value(); });
-}
-
-/// Returns null for a role without guests.
-std::unique_ptr<SocketHolder> start_socket_holder(const NodeEntry& node,
-                                                  const HeartbeatCounter& heartbeats) {
-  if (node.role != NodeRole::kHost) {
-    return nullptr;
-  }
-  return get_or_throw(SocketHolder::start_process(
-      [&](SocketInbox& inbox) { run_socket_holder(node, heartbeats, inbox); }));
-}
-
 /// A server starts threads under load, and RLIMIT_DATA and strict overcommit count their whole
 /// stacks. A few of the usual 8 MiB would take what `MemoryLimit` leaves to buffers and the index.
 constexpr size_t kServerStackBytes = kMiB;
@@ -124,7 +95,7 @@ void set_default_stack_bytes(size_t byte_count) {
 class NodeProcess {
  public:
   explicit NodeProcess(const NodeConfig& config)
-      : socket_holder_(start_socket_holder(config.self, *heartbeats_)),
+      : socket_holder_(start_socket_holder(config.self)),
         config_(config),
         cluster_(config.cluster),
         self_(config.self),
@@ -307,7 +278,9 @@ class NodeProcess {
     directory_timer.start_after(1s);
     Timer heartbeat_timer(*loop_, [&] {
       heartbeat_timer.start_after(kAgentHeartbeatInterval);
-      ++*heartbeats_;
+      socket_holder_->record_heartbeat();
+      socket_holder_->check_process();
+      agent->set_holder_problem(socket_holder_->get_problem());
     });
     heartbeat_timer.start_after(0s);
     agent_ = agent.get();
@@ -473,8 +446,6 @@ class NodeProcess {
     spdlog::info("stopping");
   }
 
-  const std::shared_ptr<HeartbeatCounter> heartbeats_ = create_heartbeat_counter();
-  /// Forks, so it precedes every thread.
   const std::unique_ptr<SocketHolder> socket_holder_;
   /// It outlives every thread that logs.
   BackgroundLog log_;

@@ -1,11 +1,8 @@
 #include "node/stalled_log_saver.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
-#include <cerrno>
-#include <cstring>
 #include <utility>
 
 #include "config/failure.h"
@@ -21,16 +18,6 @@ constexpr int kStallHeartbeatCount = 2;
 constexpr uint64_t kRemovalHeartbeatCount = 12;
 
 }  // namespace
-
-std::shared_ptr<HeartbeatCounter> create_heartbeat_counter() {
-  void* const memory = mmap(nullptr, sizeof(HeartbeatCounter), PROT_READ | PROT_WRITE,
-                            MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  if (memory == MAP_FAILED) {
-    throw Failure("cannot map the agent's heartbeat counter: {}", std::strerror(errno));
-  }
-  return {new (memory) HeartbeatCounter(0),
-          [](HeartbeatCounter* counter) { munmap(counter, sizeof(*counter)); }};
-}
 
 void StalledLogSaver::check_agent(uint64_t heartbeat_count) {
   if (std::exchange(heartbeat_count_, heartbeat_count) != heartbeat_count) {

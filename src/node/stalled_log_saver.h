@@ -2,9 +2,7 @@
 // journal/STALE-26-replay-log-of-a-stalled-agent.md.
 #pragma once
 
-#include <atomic>
 #include <functional>
-#include <memory>
 #include <string>
 
 #include "base/types.h"
@@ -12,13 +10,9 @@
 
 namespace flowdisk {
 
-/// The agent's event loop increments it every `kAgentHeartbeatInterval`, once it has loaded its
+/// Of `SocketHolder::record_heartbeat`, which the agent's event loop calls once it has loaded its
 /// log.
-using HeartbeatCounter = std::atomic<uint64_t>;
 inline constexpr Duration kAgentHeartbeatInterval = 250ms;
-
-/// The counter is shared with the children that this process forks afterwards.
-std::shared_ptr<HeartbeatCounter> create_heartbeat_counter();
 
 class StalledLogSaver {
  public:

@@ -14,13 +14,15 @@ LOG_TAIL_LINE_COUNT = 25
 
 
 def list_node_processes(cluster):
-    """Returns the name and command line of each process that names a node's configuration file."""
+    """Returns the name and command line of each process that names a node's configuration file,
+    and of each socket holder."""
     commands = []
     for path in Path("/proc").glob("[0-9]*/cmdline"):
         with contextlib.suppress(OSError):
             name = path.with_name("comm").read_text(errors="replace").strip()
             commands.append(f"{name}: " + path.read_text(errors="replace").replace("\0", " "))
-    return [command for command in commands if f"--config {cluster.directory}/nodes/" in command]
+    markers = (f"--config {cluster.directory}/nodes/", f"flowdisk-holder {cluster.directory}/")
+    return [command for command in commands if any(marker in command for marker in markers)]
 
 
 def remove_cluster(cluster):

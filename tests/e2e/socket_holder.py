@@ -16,7 +16,13 @@ def find_holder(ancestor):
     return holder
 
 
+def pause_agent_and_kill_holder(agent):
+    """Leaves the psutil.Process `agent` paused, because a running one replaces its holder."""
+    agent.suspend()
+    find_holder(agent).kill()
+
+
 def kill_agent_and_holder(cluster):
     """Closes the connections of host-0, so that its clients must reconnect."""
-    find_holder(find_agent(cluster)).kill()
+    pause_agent_and_kill_holder(find_agent(cluster))
     cluster.control("kill", "host-0")

@@ -64,9 +64,14 @@ def run_confined_agent(cluster, *prefix):
     with subprocess.Popen(command, start_new_session=True) as agent:
         try:
             yield
-            find_holder(psutil.Process(agent.pid)).kill()
-        finally:
+            holder = find_holder(psutil.Process(agent.pid))
             os.killpg(agent.pid, signal.SIGTERM)
+            agent.wait()
+            with contextlib.suppress(psutil.NoSuchProcess):
+                holder.kill()
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(agent.pid, signal.SIGTERM)
 
 
 def wait_for_export(cluster):

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 from local_cluster import connect_nbd, run_program, wait_until
-from socket_holder import find_agent, find_holder
+from socket_holder import find_agent, pause_agent_and_kill_holder
 
 KIB, MIB, GIB = 1 << 10, 1 << 20, 1 << 30
 
@@ -178,7 +178,7 @@ def test_acknowledged_writes_survive_sigkill_of_every_process(cluster):
             wait_until(lambda: all(writer.acknowledged_count > 1000 for writer in writers))
         finally:
             for host in cluster.list_node_names("host"):
-                find_holder(find_agent(cluster, host)).kill()
+                pause_agent_and_kill_holder(find_agent(cluster, host))
             cluster.control("kill", *random.sample(nodes, len(nodes)))
     cluster.control("up")
     for writer, future in zip(writers, futures):

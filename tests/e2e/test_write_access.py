@@ -6,12 +6,14 @@ import platform
 import re
 import socket
 import subprocess
+from pathlib import Path
 
 import psutil
 import pytest
-from local_cluster import FLOWDISK, RELEASED_PROGRAM, wait_until
+from local_cluster import FLOWDISK, RELEASED_PROGRAM, get_socket_path, wait_until
 from reconnecting_client import start_client_process
-from test_disconnected_guest import can_read, run_confined_agent
+from socket_holder import pause_agent_and_kill_holder
+from test_disconnected_guest import can_read, has_stored_client, run_confined_agent
 
 PROTOCOLS = ("nbd", "vhost-user")
 # The older connection's protocol, the newer one's, and when the newer one connects and writes.
@@ -34,7 +36,7 @@ def end_agent(cluster, fault, socket_paths, paused_holders):
     agent = psutil.Process(node["pid"])
     (holder,) = (child for child in agent.children() if child.name() == "flowdisk-holder")
     if fault == "crash-with-holder":
-        holder.kill()
+        pause_agent_and_kill_holder(agent)
     cluster.control("stop" if fault == "stop" else "kill", "host-0")
     if fault == "crash-and-pause-holder":
         wait_until(lambda: all(map(is_refusing_connections, socket_paths)), "the listeners close")
@@ -171,6 +173,76 @@ def test_guest_keeps_its_connection_and_write_access_across_upgrades_and_a_rollb
                 cluster.control("start", "host-0")
                 assert call(guest, "execute_request", "write", b"2") == "ok"
             assert call(guest, "get_connection_count") == 1
+
+
+def restart_agent_as(cluster, program):
+    cluster.control("stop", "host-0")
+    cluster.program = program
+    cluster.control("start", "host-0")
+
+
+@contextlib.contextmanager
+def start_two_writers(cluster, before_change=lambda export: None):
+    """Yields the calls of two processes with NBD connections. The first has lost its access."""
+    cluster.run("disk", "create", "vm", size="8M")
+    export = cluster.run_json("disk", "attach", "vm", host="host-0")
+    with start_client_process() as older, start_client_process() as newer:
+        older("vm", "connect", "nbd", export)
+        assert older("vm", "execute_request", "write", b"1") == "ok"
+        wait_until(lambda: has_stored_client(cluster), "the agent has saved its state")
+        before_change(export)
+        newer("vm", "connect", "nbd", export)
+        assert newer("vm", "execute_request", "write", b"2") == "ok"
+        assert older("vm", "execute_request", "write", b"3") == "error"
+        yield older, newer
+
+
+def expect_only_newer_to_write(older, newer):
+    assert older("vm", "wait_for_result") == "error"
+    assert newer("vm", "execute_request", "read") == b"2"
+    assert newer("vm", "execute_request", "write", b"5") == "ok"
+
+
+def test_former_writer_stays_one_after_a_crash_if_its_file_cannot_be_written(start_cluster):
+    cluster = start_cluster(servers=3, managers=1, etcd=1, hosts=1)
+    state_path = cluster.get_state_directory("host-0") / "host.state"
+    earlier_states = []
+
+    def block_record_file(export):
+        path = Path(get_socket_path(export["nbd_uri"])).with_suffix(".writer.new")
+        (path / "entry").mkdir(parents=True)
+        earlier_states.append(state_path.read_bytes())
+
+    with start_two_writers(cluster, block_record_file) as (older, newer):
+        cluster.control("kill", "host-0")
+        # As if the crash had preceded the next save.
+        state_path.write_bytes(earlier_states[0])
+        cluster.control("start", "host-0")
+        older("vm", "submit_request", "write", b"4")
+        expect_only_newer_to_write(older, newer)
+    # Removes the shared memory segment.
+    cluster.run("disk", "detach", "vm", force=True)
+
+
+def test_former_writer_stays_one_after_an_upgrade(start_cluster):
+    cluster = start_cluster(program=RELEASED_PROGRAM, servers=3, managers=1, etcd=1, hosts=1)
+    with start_two_writers(cluster) as (older, newer):
+        restart_agent_as(cluster, FLOWDISK)
+        older("vm", "submit_request", "write", b"4")
+        expect_only_newer_to_write(older, newer)
+
+
+def test_former_writer_waits_during_a_rollback(start_cluster):
+    cluster = start_cluster(program=RELEASED_PROGRAM, servers=3, managers=1, etcd=1, hosts=1)
+    restart_agent_as(cluster, FLOWDISK)
+    with start_two_writers(cluster) as (older, newer):
+        restart_agent_as(cluster, RELEASED_PROGRAM)
+        assert newer("vm", "execute_request", "read") == b"2"
+        assert newer("vm", "get_connection_count") == 2
+        older("vm", "submit_request", "write", b"4")
+        restart_agent_as(cluster, FLOWDISK)
+        expect_only_newer_to_write(older, newer)
+        assert older("vm", "get_connection_count") == 1
 
 
 def test_operator_sees_which_process_took_the_write_access(pool):

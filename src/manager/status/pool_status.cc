@@ -52,6 +52,12 @@ void add_clients(const LeaderState& state, PoolStatus& status) {
         problem != nullptr && host.is_connected) {
       status.problems.push_back(fmt::format("{}: {}", name, *problem));
     }
+    if (const std::string problem = state.host_processes.get_holder_problem(name);
+        !problem.empty() && host.is_connected) {
+      status.problems.push_back(fmt::format(
+          "{}: {}; a restart of the agent may hang paused VMs and corrupt migrating ones", name,
+          problem));
+    }
   }
   for (const auto& [name, coordinator] : collect_coordinators(state)) {
     ++status.coordinator_count;

@@ -6,6 +6,7 @@ and its own directories, as on a new machine. Its client reads A and writes B. T
 attached to host-1 for a migration, and read there. When the first agent continues, it takes the
 migration for the cause of its fence, gets the disk back and runs A again.
 
+--new-leader also ends the replacement and restarts the manager before the migration (MOVE-36).
 --control leaves the migration out.
 """
 
@@ -59,6 +60,12 @@ def run_test(arguments):
             values = [read_value(reader)]
             reader.write_data(0, b"B" * BLOCK_BYTES)
             time.sleep(6)
+            if arguments.new_leader and not arguments.control:
+                replacement.terminate()
+                replacement.wait()
+                cluster.control("stop", "manager-0")
+                cluster.control("start", "manager-0")
+                time.sleep(5)
             if not arguments.control:
                 reader.close()
                 reader = NbdClient(cluster.attach_disk("vm", "host-1", "--migrate"))
@@ -79,4 +86,4 @@ def run_test(arguments):
     )
 
 
-run_main(run_test, __doc__)
+run_main(run_test, __doc__, lambda parser: parser.add_argument("--new-leader", action="store_true"))

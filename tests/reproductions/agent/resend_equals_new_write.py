@@ -30,7 +30,9 @@ def run_test(arguments):
             writers[name].send_request(WRITE, 0, 512, b"1" * 512)
             assert select.select([writers[name].socket], [], [], 25)[0]
         if arguments.kill_holder:
-            psutil.Process(cluster.list_nodes()["host-0"]["pid"]).children()[0].kill()
+            agent = psutil.Process(cluster.list_nodes()["host-0"]["pid"])
+            agent.suspend()
+            agent.children()[0].kill()
         cluster.control("kill", "host-0")
         assert writers["new"].receive_reply()[1] == 0
         cluster.control("start", "host-0")

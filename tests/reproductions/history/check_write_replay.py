@@ -136,10 +136,10 @@ class ReplayTest:
         """Ends with the host's power loss, if there is one."""
         pool, agent, fate = self.pool, self.get_agent(), choices["agent"]
         holders, process_ids = agent.children(), pool.get_process_ids()
-        if "--kill-holder" in sys.argv:
-            holders[0].kill()
         if fate not in ("running", "stopped"):
             agent.suspend()
+        if "--kill-holder" in sys.argv:
+            holders[0].kill()
         victims = pool.servers + [self.host] * (fate == "killed")
         pool.crash_nodes({name: process_ids[name] for name in victims if name in process_ids})
         if fate == "stopped":

@@ -12,6 +12,7 @@
 #include "backup/image_file.h"
 #include "backup/range_copy.h"
 #include "config/subprocess.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::backup {
 namespace {
@@ -115,6 +116,15 @@ TEST_F(ImageChain, ExportOfTheFirstReleaseWithSnapshotsIsABase) {
       "qemu-img bitmap --add --disable -g 1G sun flowdisk-1:1::db@1");
   EXPECT_EQ(read_image(export_cluster("mon", 2, 1, 'm', directory_ / "sun")),
             expand_clusters("sm00"));
+}
+
+TEST_F(ImageChain, ChangeOfAnExportWithoutAChecksumIsRefused) {
+  run_shell(
+      "qemu-img create -f qcow2 sun 16k && qemu-img bitmap --add --disable sun flowdisk-1:1::db@1");
+  const Path mon = export_cluster("mon", 2, 1, 'm', directory_ / "sun");
+  run_shell("qemu-io -c 'write 0 4k' sun");
+  sim::expect_unless_open_bug("BACKUP-2", read_image(mon).starts_with("refused"),
+                              testing::IsTrue());
 }
 
 TEST_F(ImageChain, FlippedBitInAnyClusterOfAnExportGivesNoOtherContents) {

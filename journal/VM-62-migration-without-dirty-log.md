@@ -6,7 +6,7 @@ Found by a script for the limit that [VM-34](VM-34-lost-dirty-log.md) admitted, 
 - **Cause:** QEMU discards the dirty log at the close, and switches before it has reconnected. No process of flowdisk has the connection then.
 - **Change:** A ring that runs with a dirty log has a [flag](../docs/vhost-user.md#protocol) in guest memory, from before QEMU copies the first page. The answer to a stop clears it, whether the agent or the holder gives it.
   A device that starts with the flag in a new QEMU process fails every request until the guest resets it, on any later host too. The destination has then written nothing, so the source can continue if it still exists.
-- **Cost:** The requests also fail if no page was lost, as for an idle disk. So do those of a guest whose agent was replaced by one of 0.3.0 during a migration, if one of its queues has completed nothing since.
+- **Cost:** The requests also fail if no page was lost, as for an idle disk. The first version also failed an intact guest: [VM-73](VM-73-cancelled-migration.md).
 
 | Option | Result, by reading |
 | --- | --- |

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <chrono>
+#include <cstring>
 #include <list>
 #include <utility>
 
@@ -168,6 +169,12 @@ class OrphanedGuest {
 
   size_t get_payload_size() const { return frame_.header.payload_size; }
 
+  uint64_t get_payload_number() const {
+    uint64_t number = 0;
+    std::memcpy(&number, frame_.payload.data(), sizeof(number));
+    return number;
+  }
+
   /// Returns false for the messages that QEMU sends only to start or to run the device.
   bool answer_message() {
     const MessageType type{frame_.header.type};
@@ -177,6 +184,12 @@ class OrphanedGuest {
     switch (type) {
       case MessageType::kGetRingBase:
         return answer_stop();
+      case MessageType::kSetFeatures:
+        // The migration has ended here, so its log no longer matters.
+        if ((get_payload_number() & vhost::kFeatureLogAll) == 0) {
+          confirm_dirty_log();
+        }
+        return false;
       // The next agent gets the whole table.
       case MessageType::kSetMemoryTable:
       case MessageType::kAddMemoryRegion:

@@ -5,7 +5,9 @@
 
 namespace flowdisk::vhost {
 
-/// The other bits then identify a completion that is in progress (virtqueue.h).
+/// Every agent since release 0.2.1 resolves such flags when it starts the ring, and one that does
+/// not know the state below then clears them. If the top four bits equal the low bits of the used
+/// index, the others identify a completion that is in progress (virtqueue.h).
 inline constexpr uint16_t kCompletionFlag = 2;
 
 /// The state outside a completion is a combination of these three.
@@ -16,19 +18,15 @@ inline constexpr uint16_t kUnreadLogFlag = 8;
 /// The guest has arrived with `kUnreadLogFlag`, so its memory may lack the data of its reads.
 inline constexpr uint16_t kLostPagesFlag = 16;
 
-inline constexpr int kStateIndexShift = 5;
-
-/// The low bits of the used index follow the state, because an agent of release 0.3.0 advances that
-/// index without clearing the state.
+/// Its top bits differ from those of a completion.
 constexpr uint16_t encode_ring_state(uint16_t state, uint16_t used_index) {
-  return state == 0 ? 0 : state | used_index << kStateIndexShift;
+  return state == 0 ? 0 : kCompletionFlag | state | (used_index + 8) << 12;
 }
 
-/// Returns 0 during a completion, and for an outdated state.
+/// Returns 0 during a completion.
 constexpr uint16_t decode_ring_state(uint16_t flags, uint16_t used_index) {
-  const uint16_t state = flags % (1 << kStateIndexShift);
-  return (flags & kCompletionFlag) == 0 && flags == encode_ring_state(state, used_index) ? state
-                                                                                         : 0;
+  const uint16_t state = flags & (kCompleteMarksFlag | kUnreadLogFlag | kLostPagesFlag);
+  return flags == encode_ring_state(state, used_index) ? state : 0;
 }
 
 }  // namespace flowdisk::vhost

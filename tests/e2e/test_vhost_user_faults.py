@@ -142,8 +142,9 @@ def test_connection_outlives_the_agent_while_its_dirty_log_is_unread(start_clust
             assert front_end.socket.recv(1) == b""
 
 
-def test_holder_that_answers_a_stop_confirms_the_dirty_log(start_cluster):
-    unread_log_flag = 8
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_holder_that_answers_a_stop_confirms_the_dirty_log(start_cluster, is_cancelled):
+    unread_log_flags = 2 | 8
     cluster = start_cluster(**SMALL_CLUSTER_OPTIONS)
     cluster.run("disk", "create", "vm", size=1 << 20)
     with (
@@ -160,10 +161,10 @@ def test_holder_that_answers_a_stop_confirms_the_dirty_log(start_cluster):
         front_end.send_message(GET_QUEUE_NUM, b"")
         assert len(front_end.socket.recv(20)) == 20
         cluster.control("kill", "host-0")
-        assert front_end.memory[USED] == unread_log_flag
+        assert front_end.memory[USED] == unread_log_flags
 
-        front_end.send_message(GET_VRING_BASE, bytes(8))
-        assert front_end.socket.recv(20)
+        front_end.send_message(SET_FEATURES if is_cancelled else GET_VRING_BASE, bytes(8))
+        assert bool(front_end.socket.recv(20)) != is_cancelled
         assert front_end.memory[USED] == 0
         assert os.pread(log.fileno(), 1, 0)[0] == 1 << USED // 4096
 

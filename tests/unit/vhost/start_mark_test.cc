@@ -42,7 +42,7 @@ class StartMarks : public ExportFixture {
   /// Leaves the rings as release 0.3.0 does.
   void remove_marks() {
     for (const sim::GuestDriver::Queue& queue : guest.driver.get_queues()) {
-      queue.used->flags = 0;
+      queue.used->flags = (queue.used->flags & 2) != 0 ? 0 : queue.used->flags;
       for (vring_used_elem& element :
            std::span(queue.used->ring, guest.driver.get_options().queue_size)) {
         element.id %= 1 << 16;

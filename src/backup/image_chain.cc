@@ -41,7 +41,8 @@ ImageInfo inspect_image(const Path& path, const InputFile& file, ChainUse use) {
                     !absl::SimpleAtoi(fields[2], &checksum.l1_table_offset) ||
                     !absl::SimpleAtoi(fields[3], &checksum.crc32c) ||
                     checksum.image_bytes != image.metadata.header.image_bytes ||
-                    checksum.l1_table_offset != image.metadata.header.l1_table_offset;
+                    checksum.l1_table_offset != image.metadata.header.l1_table_offset ||
+                    image.metadata.header.snapshot_count != 0;
     }
   }
   if (use == ChainUse::kTrustedImport) {

@@ -325,8 +325,10 @@ void detach_disks(const Arguments& arguments, const Domain& domain) {
   std::vector<std::string> problems;
   for (const std::string& disk : disks) {
     try {
-      if (attachments.detach_disk(disk, libvirt::get_linked_socket(disk),
-                                  records.has_save_mark(disk))) {
+      // A failed start does not show what has become of a fenced VM, which may have another UUID.
+      const Path socket_path = libvirt::get_linked_socket(disk);
+      if (attachments.detach_disk(disk, socket_path,
+                                  socket_path.empty() || records.has_save_mark(disk))) {
         records.remove_socket(disk);
       }
     } catch (const Failure& failure) {

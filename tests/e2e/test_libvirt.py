@@ -290,6 +290,21 @@ def test_fenced_image_is_refused_without_a_manager_on_the_host_that_saved(
     expect_refusal(result, "no leading manager")
 
 
+def test_failed_start_keeps_a_host_that_has_saved_without_a_manager(cluster, directory, hosts):
+    fenced, successor, _ = hosts
+    fenced.run_virsh("create", write_domain(directory))
+    cluster.attach_disk("payments", "host-1", force=True)
+    cluster.control("kill", "manager-0")
+    fenced.run_virsh("save", "payments", directory / "fenced.image")
+    cluster.control("start", "manager-0")
+    other_domain = write_domain(directory, "other")
+    expect_refusal(
+        fenced.run_virsh("create", other_domain, check=False), 'attached to host "host-1"'
+    )
+    result = successor.run_virsh("restore", directory / "fenced.image", check=False)
+    expect_refusal(result, "may be fenced")
+
+
 def test_aborted_migration_leaves_the_disk_on_the_source(cluster, directory, hosts):
     first, second, _ = hosts
     first.run_virsh("create", write_domain(directory))

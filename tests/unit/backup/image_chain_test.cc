@@ -95,14 +95,13 @@ TEST_P(ChangedExport, IsRefusedAsABackingFile) {
   EXPECT_EQ(read_image(mon, ChainUse::kTrustedImport).size(), kImageBytes);
 }
 
-INSTANTIATE_TEST_SUITE_P(Changes, ChangedExport,
-                         testing::Values("qemu-img commit tue", "qemu-io -c write\\ 0\\ 512 sun",
-                                         "qemu-io -c write\\ -z\\ 0\\ 4k sun",
-                                         "qemu-img resize --shrink sun 512",
-                                         "! qemu-io -c sigraise\\ 9 sun",
-                                         "qemu-img rebase -u -b '' mon",
-                                         "qemu-img rebase -u -F raw -b sun mon",
-                                         "qemu-img rebase -u -F qcow2 -b tue mon"));
+INSTANTIATE_TEST_SUITE_P(
+    Changes, ChangedExport,
+    testing::Values("qemu-img commit tue", "qemu-io -c write\\ 0\\ 512 sun",
+                    "qemu-io -c write\\ -z\\ 0\\ 4k sun", "qemu-img resize --shrink sun 512",
+                    "qemu-img snapshot -c internal sun", "! qemu-io -c sigraise\\ 9 sun",
+                    "qemu-img rebase -u -b '' mon", "qemu-img rebase -u -F raw -b sun mon",
+                    "qemu-img rebase -u -F qcow2 -b tue mon"));
 
 TEST_F(ImageChain, MovedBackingFileAndUnusedWriteAccessChangeNothing) {
   const Path mon = export_cluster("mon", 2, 1, 'm', export_cluster("sun", 1, 0, 's'));

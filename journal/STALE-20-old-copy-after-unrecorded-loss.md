@@ -8,5 +8,14 @@
 - **Test:** `OldStore.*` and `OldStoreOfAGroup.*`, which construct the label and the map of that release.
 - **Cost:** The map does not tell a loss from any other removal. Such a server may therefore copy its groups again needlessly, and its old copy repairs no damaged sector.
 - **Rejected:** Setting `has_accepted_loss` at the join protects only later zeroings. Dropping before the join would raise the store's position, and could hide a rollback.
-- **Limit (from reading):** If the process crashes between its join and its first commit, the next one takes the new membership for one of the old release, and keeps the copy.
-  That release saved its map up to 1 s late, so such a membership may hold acknowledged writes, and keeping is the choice that loses none. The operations guide has the remedy.
+
+## A crash between the join and the first commit
+
+- **Found by:** reading, and then on processes by an independent test of restores (model-labelled): `crash_at_join_keeps_old_copy.py` read 1 MiB of old data instead of zeros, in 2 of 2 runs.
+- **Cause:** The next process took the first one's membership for one of the old release. That release saved its map up to 1 s late, so such a membership may hold acknowledged writes, and the copy stayed.
+- **Fix:** A join with such a label records in the map the last epoch in which the old release can have written. Later processes inherit it, until one has saved a label.
+  The record names its process and applies only to an older label, so neither a return to the old release nor a label that is too large for its mark makes a needed copy look unused.
+- **Rejected:** A commit before the join, as above. The first epoch of any later release, without the process: the old release may run again afterwards.
+- **Cost:** Two fields of a server's entry, from that join until its next one. Earlier releases ignore them.
+- **Test:** `OldStore.CrashesBetweenTheJoinAndTheFirstCommitKeepNoOldCopy`.
+- **Limit (from reading):** Another server commits the join. If that one runs 0.3.0 or an earlier release, it records nothing. The operations guide has the order of the starts.

@@ -61,6 +61,15 @@ void record_restart(pb::ServerEntry& entry, const JoinRequest& request) {
   restart.set_is_store_stale(is_store_stale(entry, request));
 }
 
+/// The process may crash before it has replaced the label. The next one must not take its
+/// memberships for those of the label's writer.
+void record_delayed_label(pb::ServerEntry& entry, const JoinRequest& request, Epoch join_epoch) {
+  const Epoch label_epoch = request.delayed_label_epoch;
+  entry.set_delayed_label_end_epoch(
+      label_epoch != 0 ? get_delayed_label_end_epoch(entry, label_epoch, join_epoch - 1) : 0);
+  entry.set_delayed_label_incarnation(label_epoch != 0 ? request.incarnation : 0);
+}
+
 void apply_join(pb::ClusterMap& next, const JoinRequest& request) {
   pb::ServerEntry& entry = *next.mutable_servers(request.server);
   if (is_restart(entry, request)) {
@@ -77,6 +86,7 @@ void apply_join(pb::ClusterMap& next, const JoinRequest& request) {
     if (entry.incarnation() != 0 && is_upgrade_finalized(next)) {
       record_restart(entry, request);
     }
+    record_delayed_label(entry, request, next.epoch());
     entry.set_store_id(request.store_id);
     entry.set_incarnation(request.incarnation);
     entry.set_merging_incarnation(request.incarnation);
@@ -120,6 +130,14 @@ void apply_departure(pb::ServerEntry& entry, const Departure& departure) {
 }
 
 }  // namespace
+
+Epoch get_delayed_label_end_epoch(const pb::ServerEntry& entry, Epoch label_epoch,
+                                  Epoch map_epoch) {
+  // An earlier release may have run since the record, or a process may have saved another label.
+  const bool is_recorded = entry.delayed_label_incarnation() == entry.incarnation() &&
+                           label_epoch <= entry.delayed_label_end_epoch();
+  return is_recorded ? entry.delayed_label_end_epoch() : map_epoch;
+}
 
 Result<> check_saved_epoch(const pb::ServerEntry& entry, Epoch saved_epoch) {
   if (saved_epoch != 0 && saved_epoch < entry.minimum_saved_epoch()) {

@@ -26,7 +26,13 @@ struct JoinRequest {
   std::vector<ServerId> unreachable_servers;
   /// With fewer than all, a server that is out on leave joins as a departing one.
   uint32_t served_quarters = kAllQuarters;
+  /// See `pb::JoinOffer`.
+  Epoch delayed_label_epoch = 0;
 };
+
+/// Returns the last group epoch in which the writer of a label of `label_epoch` without
+/// `saving_incarnation` may have stored a write, for a process that has not joined by `map_epoch`.
+Epoch get_delayed_label_end_epoch(const pb::ServerEntry& entry, Epoch label_epoch, Epoch map_epoch);
 
 struct Eviction {
   ServerId server = 0;

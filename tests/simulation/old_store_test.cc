@@ -49,40 +49,78 @@ void abandon_as_old_release(SimCluster& cluster, const std::vector<ServerId>& se
   commit_map(cluster, map);
 }
 
-TEST(OldStore, ACopyFromBeforeAnAcceptedLossDoesNotReplaceZeros) {
-  SimCluster cluster({.server_count = 5, .layout = {.group_count = 1}});
-  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
-  ASSERT_TRUE(disk.write_range({0, kMiB}));
-  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-1/drain").status, 200);
-  cluster.run_for(5s);
-  const auto list_copies = [&] { return list_merged_servers(cluster.get_map().groups(0)); };
-  const std::vector<ServerId> lost_servers = list_copies();
-  ServerNode& old_server = cluster.get_server(1);
-  stop_as_old_release(cluster, old_server);
-  for (const ServerId server : lost_servers) {
-    cluster.get_server(server).crash();
+/// Server 1 is down since before an accepted loss, and the disk has been zeroed since.
+class OldStore : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(disk.write_range({0, kMiB}));
+    ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-1/drain").status, 200);
+    cluster.run_for(5s);
+    const std::vector<ServerId> lost_servers = list_copies();
+    stop_as_old_release(cluster, old_server);
+    for (const ServerId server : lost_servers) {
+      cluster.get_server(server).crash();
+    }
+    cluster.run_for(8s);
+    abandon_as_old_release(cluster, lost_servers);
+    ASSERT_TRUE(cluster.wait_until_replicated());
+    // It stores no tombstone, because the loss has left a hole.
+    ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB}));
+    cluster.run_for(1s);
+    ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+    cluster.run_for(2s);
+    members = list_copies();
+    // The old server becomes a substitute that copies nothing.
+    SingleGroupCluster::delay_messages(
+        old_server, [](const Message& message) { return message.peer.sync_reply().has_end(); });
   }
-  cluster.run_for(8s);
-  abandon_as_old_release(cluster, lost_servers);
-  ASSERT_TRUE(cluster.wait_until_replicated());
-  // It stores no tombstone, because the loss has left a hole.
-  ASSERT_TRUE(disk.get_client().execute_request(check::RequestType::kZero, {0, kMiB}));
-  cluster.run_for(1s);
-  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
-  cluster.run_for(2s);
 
-  // The old server becomes a substitute that copies nothing, and then a part of a merge.
-  SingleGroupCluster::delay_messages(
-      old_server, [](const Message& message) { return message.peer.sync_reply().has_end(); });
-  old_server.start();
-  ASSERT_TRUE(cluster.wait_until([&] { return old_server.is_serving(); }));
-  const std::vector<ServerId> members = list_copies();
+  std::vector<ServerId> list_copies() { return list_merged_servers(cluster.get_map().groups(0)); }
+
+  void start_old_server() {
+    old_server.start();
+    ASSERT_TRUE(cluster.wait_until([&] { return old_server.is_serving(); }));
+  }
+
+  /// Requires that the first member is down. The old server becomes a part of a merge.
+  void expect_zeros_after_merge() {
+    ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
+    cluster.get_server(members[1]).crash();
+    cluster.get_server(members[0]).start();
+    ASSERT_TRUE(disk.read_range({0, kMiB}));
+    EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+  }
+
+  SimCluster cluster{{.server_count = 5, .layout = {.group_count = 1}}};
+  SimDisk& disk = cluster.add_disk({.size_bytes = kMiB});
+  ServerNode& old_server = cluster.get_server(1);
+  std::vector<ServerId> members;
+};
+
+TEST_F(OldStore, ACopyFromBeforeAnAcceptedLossDoesNotReplaceZeros) {
+  start_old_server();
   cluster.get_server(members[0]).crash();
-  ASSERT_TRUE(disk.write_range({0, kUnitBytes}));
-  cluster.get_server(members[1]).crash();
-  cluster.get_server(members[0]).start();
-  ASSERT_TRUE(disk.read_range({0, kMiB}));
-  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
+  expect_zeros_after_merge();
+}
+
+TEST_F(OldStore, CrashesBetweenTheJoinAndTheFirstCommitKeepNoOldCopy) {
+  cluster.get_server(members[0]).crash();
+  cluster.run_for(3s);
+  cluster.on_map_change = [&](const pb::ClusterMap& previous) {
+    if (previous.servers(1).incarnation() != cluster.get_map().servers(1).incarnation()) {
+      old_server.set_paused(true);
+    }
+  };
+  for (int crash_count = 0; crash_count < 2; ++crash_count) {
+    old_server.start();
+    ASSERT_TRUE(cluster.wait_until([&] { return old_server.is_paused(); }));
+    ASSERT_NE(find_member(cluster.get_map().groups(0), 1), nullptr);
+    ASSERT_EQ(get_store(old_server).get_group_bytes(0), kMiB);
+    old_server.crash();
+  }
+  cluster.on_map_change = nullptr;
+  start_old_server();
+  expect_zeros_after_merge();
 }
 
 class OldStoreOfAGroup : public testing::Test {

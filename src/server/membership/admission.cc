@@ -35,7 +35,8 @@ JoinRequest decode_join_request(const pb::MembershipReport& report) {
           .witnessed_position = decode_position(offer.witnessed_position()),
           .boot_id = offer.boot_id(),
           .capacity_bytes = offer.capacity_bytes(),
-          .served_quarters = offer.has_served_quarters() ? offer.served_quarters() : kAllQuarters};
+          .served_quarters = offer.has_served_quarters() ? offer.served_quarters() : kAllQuarters,
+          .delayed_label_epoch = offer.delayed_label_epoch()};
 }
 
 MembershipChange admit_candidates(const PoolEvidence& evidence, std::vector<Eviction> evictions) {

@@ -104,6 +104,7 @@ void JoinPolicy::add_offer(pb::MembershipReport& report) {
   offer.set_store_id(context_.store.get_store_id());
   encode_position(context_.positions.get_recovered_position(), offer.mutable_recovered_position());
   encode_position(monitor_.get_witnessed_position(), offer.mutable_witnessed_position());
+  offer.set_delayed_label_epoch(context_.maps.get_delayed_label_epoch());
   offer.set_boot_id(context_.config.boot_id);
   offer.set_capacity_bytes(context_.store.get_space_usage().capacity_bytes);
   if (is_out_on_leave(entry) && context_.maps.has_joined()) {

@@ -141,7 +141,8 @@ void MapReplica::offer_map(pb::ClusterMap map) {
       save_timer_.start_no_later_than(loop_.now() + kSaveDelay);
     }
   } else if (is_label_delayed_) {
-    delayed_label_end_epoch_ = map_->epoch();
+    delayed_label_end_epoch_ =
+        get_delayed_label_end_epoch(get_own_entry(), saved_epoch_, map_->epoch());
   }
   callbacks_.on_adopted(has_server_changed);
 }

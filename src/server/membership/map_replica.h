@@ -45,6 +45,8 @@ class MapReplica {
   bool has_joined() const { return get_own_entry().incarnation() == incarnation_; }
   /// Returns the epoch of the latest map that this process has saved durably, or 0.
   Epoch get_durable_epoch() const { return durable_epoch_; }
+  /// See `pb::JoinOffer`. Valid until the join.
+  Epoch get_delayed_label_epoch() const { return is_label_delayed_ ? saved_epoch_ : 0; }
   /// Returns true once etcd has held a map of this server's pool. Until then the store, or etcd's
   /// other keys, may be those of another pool.
   bool is_pool_confirmed() const { return is_pool_confirmed_; }

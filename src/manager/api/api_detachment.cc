@@ -7,6 +7,7 @@
 #include "manager/catalog/export_generation.h"
 #include "manager/catalog/metadata_restore.h"
 #include "manager/catalog/restore_guard.h"
+#include "manager/snapshots/reader_revocation.h"
 
 namespace flowdisk {
 namespace {
@@ -237,9 +238,9 @@ Result<> plan_reader_detachment(const ApiCall& call, const DetachRequest& reques
   FLOWDISK_RETURN_IF_ERROR(check_expected_id(
       call.name, format_snapshot_id(reader->view().ancestors(0)), request.expected_id));
   FLOWDISK_RETURN_IF_ERROR(check_no_clients(call, request));
-  // A host that answers ends the export by itself, and its token reads only what it has been given.
+  // A silent host may still have clients, and servers of release 0.3.0 refuse no series.
   if (has_all_reports(call, request)) {
-    change.remove_reader(*reader);
+    revoke_reader(call.state.catalog, *reader, change);
   } else {
     change.purge_disk(*reader);
   }

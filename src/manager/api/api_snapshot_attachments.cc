@@ -3,6 +3,7 @@
 #include "manager/api/api_handlers.h"
 #include "manager/api/disk_planner.h"
 #include "manager/snapshots/clones.h"
+#include "manager/snapshots/reader_revocation.h"
 
 namespace flowdisk {
 namespace {
@@ -12,11 +13,12 @@ std::string make_reader_name(const std::string& snapshot_name, const std::string
 }
 
 Result<pb::DiskRecord> derive_reader(const LeaderState& state, const std::string& snapshot_name,
-                                     const std::string& since) {
+                                     const std::string& host, const std::string& since) {
   const auto resolved = resolve_snapshot(state.catalog, "snapshot", snapshot_name);
   FLOWDISK_RETURN_IF_ERROR(resolved);
   pb::DiskRecord reader = derive_disk(state.catalog, *resolved->snapshot);
-  reader.set_id(generate_disk_id(state));
+  const std::optional<DiskId> id = continue_reader_series(state, resolved->snapshot->id(), host);
+  reader.set_id(id ? *id : generate_disk_id(state));
   reader.mutable_view()->set_is_read_only(true);
   if (!since.empty()) {
     const auto base =
@@ -68,7 +70,7 @@ Result<> plan_reader(const ApiCall& call, const std::string& snapshot_name, Fiel
                       quote_text(stored->bitmap_name()), quote_text(since));
   }
   Result<pb::DiskRecord> reader =
-      stored != nullptr ? *stored : derive_reader(call.state, snapshot_name, since);
+      stored != nullptr ? *stored : derive_reader(call.state, snapshot_name, host, since);
   FLOWDISK_RETURN_IF_ERROR(reader);
   if (stored == nullptr) {
     reader->set_name(name);

@@ -5,6 +5,7 @@
 #include "manager/leader_state.h"
 #include "manager/snapshots/clones.h"
 #include "protocol/layer_table.h"
+#include "protocol/reader_series.h"
 
 namespace flowdisk {
 namespace {
@@ -41,11 +42,18 @@ std::optional<pb::SnapshotRecord> reconcile_snapshots(const LeaderState& state,
 /// The servers keep the revocation of a reader with the disk of its snapshot.
 void end_revoked_readers(const Catalog& catalog, const pb::LayerState& reported,
                          CatalogChange& change) {
-  for (const pb::RevokedReader& revoked : reported.revoked_readers()) {
-    if (const pb::DiskRecord* reader = catalog.find_disk(revoked.reader());
-        reader != nullptr && is_reader(*reader) &&
-        reader->attach_epoch() < revoked.minimum_attach_epoch()) {
-      change.purge_disk(*reader);
+  if (reported.revoked_readers().empty()) {
+    return;
+  }
+  for (const auto& [name, reader] : catalog.get_disks()) {
+    const auto revokes_reader = [&](const pb::RevokedReader& revoked) {
+      return (revoked.reader() == reader.id() &&
+              reader.attach_epoch() < revoked.minimum_attach_epoch()) ||
+             (revoked.reader() == get_series_id(reader.id()) &&
+              get_series_index(reader.id()) < revoked.minimum_attach_epoch());
+    };
+    if (is_reader(reader) && std::ranges::any_of(reported.revoked_readers(), revokes_reader)) {
+      change.purge_disk(reader);
     }
   }
 }

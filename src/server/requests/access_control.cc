@@ -6,6 +6,7 @@
 
 #include "base/safety_rule.h"
 #include "protocol/attachment_token.h"
+#include "protocol/reader_series.h"
 #include "protocol/session_codec.h"
 
 namespace flowdisk {
@@ -43,7 +44,7 @@ Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::
   }
   const Session fence = store_.get_fence(disk);
   if (is_enforced(SafetyRule::kCheckFence)) {
-    if (revocations_.is_revoked(disk, session.attach_epoch, request.view())) {
+    if (is_revoked(disk, session.attach_epoch, request.view())) {
       return make_error(ErrorCode::kPermissionDenied, "attach epoch {} is revoked",
                         session.attach_epoch);
     }
@@ -96,6 +97,12 @@ void AccessControl::drop_expired_readers() {
        reader_open_times_.pop_front()) {
     owners_.erase(reader_open_times_.front().second);
   }
+}
+
+bool AccessControl::is_revoked(DiskId disk, uint32_t attach_epoch, const pb::DiskView& view) const {
+  return revocations_.is_revoked(disk, attach_epoch, view) ||
+         (view.is_read_only() &&
+          revocations_.is_revoked(get_series_id(disk), get_series_index(disk), view));
 }
 
 bool AccessControl::is_view_intact(DiskId disk, const pb::DiskView& view) const {
@@ -204,12 +211,21 @@ void AccessControl::handle_revocations(const std::vector<MetadataEntry>& entries
 }
 
 void AccessControl::apply_revocation(const pb::Revocation& revocation) {
-  const DiskId disk = revocation.disk();
+  const auto drop_revoked_owner = [this](DiskId disk) {
+    if (const auto owner = owners_.find(disk);
+        owner != owners_.end() &&
+        is_revoked(disk, owner->second.attach_epoch, owner->second.get_view())) {
+      owners_.erase(owner);
+    }
+  };
   revocations_.add_revocation(revocation);
-  if (const auto owner = owners_.find(disk);
-      owner != owners_.end() &&
-      revocations_.is_revoked(disk, owner->second.attach_epoch, owner->second.get_view())) {
-    owners_.erase(owner);
+  drop_revoked_owner(revocation.disk());
+  if (revocation.has_read_snapshot()) {
+    for (const auto& [open_time, reader] : reader_open_times_) {
+      if (get_series_id(reader) == revocation.disk()) {
+        drop_revoked_owner(reader);
+      }
+    }
   }
 }
 

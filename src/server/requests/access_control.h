@@ -75,6 +75,8 @@ class AccessControl {
     const pb::DiskView& get_view() const { return view ? *view : pb::DiskView::default_instance(); }
   };
 
+  /// Includes the revocation of a reader's series.
+  bool is_revoked(DiskId disk, uint32_t attach_epoch, const pb::DiskView& view) const;
   /// Returns false if the disk, or a snapshot of `view`, has been deleted.
   bool is_view_intact(DiskId disk, const pb::DiskView& view) const;
   void merge_layers(const pb::OpenRequest& request);

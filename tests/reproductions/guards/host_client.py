@@ -15,6 +15,9 @@ from google.protobuf import descriptor_pb2, message_factory
 
 IO_REQUEST_TYPE, IO_REPLY_TYPE, CLIENT_TYPE, CONTROL_TYPE = 1, 2, 3, 5
 FRAME_HEADER = struct.Struct("<IHHIII")
+IO_REQUEST = struct.Struct("<7Q4IiI4xHBB")
+IO_REPLY_STATUS_OFFSET = 36
+READ_OPERATION, WRITE_OPERATION = 0, 1
 LAYER_BYTES = 1 << 48
 
 
@@ -118,3 +121,11 @@ class HostClient:
     def exchange_open_request(self, **fields):
         self.send_message(open_request=fields)
         return self.receive_message("open_reply")
+
+    def exchange_io_request(self, disk, session, group, group_epoch, offset, sequence=0, data=b""):
+        """Writes `data`, or reads one sector. Returns true if the reply's status is `kOk`."""
+        addressing = (disk, group_epoch, offset, len(data) or 512, sequence, sequence)
+        scheduling = (0x7FFFFFFF, 0xFFFFFFFF, 100, WRITE_OPERATION if data else READ_OPERATION, 0)
+        body = IO_REQUEST.pack(1, *addressing, *session.values(), group, *scheduling)
+        self.send_frame(IO_REQUEST_TYPE, body, data)
+        return self.receive_frame(IO_REPLY_TYPE)[0][IO_REPLY_STATUS_OFFSET] == 0

@@ -1,6 +1,7 @@
 #include "manager/leader_state.h"
 
 #include "manager/catalog/restore_guard.h"
+#include "manager/peers/disk_sizes.h"
 #include "manager/status/rollback_report.h"
 
 namespace flowdisk {
@@ -116,6 +117,9 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (peer.role == Role::kServer && message.has_stored_space_report()) {
     const pb::StoredSpaceReport& report = message.stored_space_report();
     space_survey.handle_report(peer.name, report.request_id(), report.byte_count());
+  } else if (peer.role == Role::kServer && message.has_disk_size_request()) {
+    peers.send_to_peer(peer.role, peer.name,
+                       describe_disk_sizes(catalog, message.disk_size_request()));
   } else if (peer.role == Role::kServer && message.has_space_hold_reply()) {
     space_holder.handle_reply(peer.name, message.space_hold_reply());
   } else if (peer.role == Role::kServer && message.has_exclusive_space_report()) {

@@ -33,12 +33,13 @@ Result<> validate_write(const Extent& write, Session session) {
   return {};
 }
 
-/// Authorizes a change in `layer` like the host's original request.
+/// Authorizes a change of the layered `range` like the host's original request.
 IoStatus check_change(const ServerContext& context, const std::string& host_name,
-                      const pb::OpenRequest& request, LayerId layer) {
+                      const pb::OpenRequest& request, ByteRange range) {
   return context.rollbacks.check_request({.disk = request.disk(),
                                           .group_epoch = request.replay().group_epoch(),
-                                          .offset = move_to_layer({}, layer).offset,
+                                          .offset = range.offset,
+                                          .length = range.length,
                                           .session = decode_session(request.session()),
                                           .group = request.replay().group(),
                                           .operation = Operation::kZero},
@@ -52,7 +53,8 @@ pb::OpenReply::Status check_replay(const ServerContext& context, const std::stri
     return pb::OpenReply::RETRY_LATER;
   }
   const uint32_t layer = context.access.get_layers().get_table(request.disk()).sealed_layer();
-  switch (check_change(context, host_name, request, std::min<uint32_t>(layer, kMaxLayer))) {
+  switch (check_change(context, host_name, request,
+                       move_to_layer({}, std::min<uint32_t>(layer, kMaxLayer)))) {
     case IoStatus::kOk:
       return pb::OpenReply::OK;
     case IoStatus::kFenced:
@@ -134,7 +136,7 @@ Result<> answer_replay(const ServerContext& context,
                                                                           ByteRange part) {
     Extent write = decode_write(request.disk(), request.replay().writes(static_cast<int>(index)));
     write.range = part;
-    const IoStatus status = check_change(context, host_name, request, get_layer(part));
+    const IoStatus status = check_change(context, host_name, request, part);
     // Before a seal, etcd has recorded the positions that cover the layer's writes.
     return status == IoStatus::kSealed ||
            (status == IoStatus::kOk &&

@@ -350,7 +350,8 @@ class IoService::Job final : public PinnedJob, public Pooled<Job> {
     const bool is_repair =
         extent.kind == ExtentKind::kData && (request_.flags & kIoFlagRepairWrite) != 0;
     if (extent.range.length > 0 &&
-        !merge_extent(store_, request_.group, extent, data_, should_replace, is_repair)) {
+        (must_wait_for_history_room(extent) ||
+         !merge_extent(store_, request_.group, extent, data_, should_replace, is_repair))) {
       status_ = IoStatus::kRetryLater;
     }
     if (has_stored && extent.kind == ExtentKind::kZero && is_sparse_zero()) {
@@ -383,6 +384,15 @@ class IoService::Job final : public PinnedJob, public Pooled<Job> {
       }
       verify_write();
     });
+  }
+
+  /// The session's oldest unacknowledged write never waits, so the watermark still advances, and
+  /// ends the retained versions. Neither does the duplicate of a stored write.
+  bool must_wait_for_history_room(const Extent& extent) const {
+    return request_.sequence > request_.watermark && !store_.has_history_room(extent.kind) &&
+           !list_missing_ranges(store_, request_.group, extent,
+                                std::bind_front(&is_newer_extent, std::cref(extent)))
+                .empty();
   }
 
   /// A recovery cannot tell whether an unreadable block is torn. A failed read marks the block as
@@ -437,12 +447,13 @@ class IoService::Job final : public PinnedJob, public Pooled<Job> {
 };
 
 IoService::IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
-                     RepairQueue& repairs)
+                     RepairQueue& repairs, DiskSizeCache::Sender send_to_manager)
     : context_(context),
       monitor_(monitor),
       planner_(planner),
       repairs_(repairs),
-      recovered_versions_(collect_newest_doubts(context.store)) {
+      recovered_versions_(collect_newest_doubts(context.store)),
+      disk_sizes_(context, std::move(send_to_manager)) {
   context.rollbacks.check_request = std::bind_front(&IoService::check_request, this);
 }
 
@@ -521,6 +532,9 @@ IoStatus IoService::check_request(const IoRequest& request, const std::string& h
   if (!group.is_member ||
       (group.epoch != request.group_epoch && is_enforced(SafetyRule::kCheckGroupEpoch))) {
     return IoStatus::kWrongEpoch;
+  }
+  if (changes_data(request.operation) && !disk_sizes_.check_write(request)) {
+    return IoStatus::kRetryLater;
   }
   const pb::ClusterMap& map = context_.maps.get_map();
   const bool is_ready = group.is_complete_member ||

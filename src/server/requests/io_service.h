@@ -11,6 +11,7 @@
 #include "server/health/peer_monitor.h"
 #include "server/membership/epoch_activator.h"
 #include "server/repair/repair_queue.h"
+#include "server/requests/disk_size_cache.h"
 #include "server/requests/group_table.h"
 #include "server/requests/inbound_connection.h"
 #include "server/requests/tombstone_merge.h"
@@ -22,7 +23,7 @@ namespace flowdisk {
 class IoService {
  public:
   IoService(const ServerContext& context, PeerMonitor& monitor, const SyncPlanner& planner,
-            RepairQueue& repairs);
+            RepairQueue& repairs, DiskSizeCache::Sender send_to_manager);
   ~IoService();
 
   /// Fails if the request is malformed.
@@ -34,6 +35,7 @@ class IoService {
   void resume_reads();
   EpochActivator& get_activator() { return activator_; }
   TombstoneSweeper& get_sweeper() { return tombstone_sweeper_; }
+  DiskSizeCache& get_disk_sizes() { return disk_sizes_; }
 
  private:
   class Job;
@@ -49,6 +51,7 @@ class IoService {
   RepairQueue& repairs_;
   /// Each disk's newest write in doubt that an earlier process has stored.
   const absl::flat_hash_map<DiskId, Version> recovered_versions_;
+  DiskSizeCache disk_sizes_;
   GroupTable groups_{context_.maps};
   EpochActivator activator_{context_};
   TombstoneMerger tombstone_merger_{context_};

@@ -116,6 +116,7 @@ class SlowIndexStore final : public BlockStore {
   }
   bool can_accept_replacement() const override { return store_->can_accept_replacement(); }
   bool can_accept_repair() const override { return store_->can_accept_repair(); }
+  bool has_history_room(ExtentKind kind) const override { return store_->has_history_room(kind); }
   void confirm_writes(DiskId disk, Version end,
                       std::span<const uint64_t> pending_sequences) override {
     store_->confirm_writes(disk, end, pending_sequences);

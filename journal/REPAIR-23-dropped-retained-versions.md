@@ -6,7 +6,7 @@
 - **Fix:** The last part of the room is a reserve for each session's oldest unacknowledged write. Other writes wait. The oldest one's acknowledgment advances the watermark, so nothing deadlocks.
   A request already says whether it is the oldest: its sequence equals its watermark. Hosts and formats are unchanged.
 - **Cost:** At the reserve, a disk has one write in flight on that server, and repeats the others up to ten times a second. That lasts until acknowledgments free room, or a crashed host's disks are attached again.
-- **Test:** `HistoryReserve.*`, and `full_pool_drops_retained_version.py`.
+- **Test:** `HistoryReserve.*`: without the fix, 25 of 48 disks are unreadable. `full_pool_drops_retained_version.py` held in one run, with 4 MiB in doubt and no dropped history.
 
 | Rejected, by reasoning | Why |
 | --- | --- |
@@ -19,7 +19,7 @@
 
 The store still drops a history once the reserve is used up:
 
-- by the oldest writes of more disks than it has fragments for: about 60 in the test, 240 from 16 MiB on, and 900 for each GiB of payload;
+- by the oldest writes of more disks than it has fragments for: by calculation about 60 in the test, 240 in 16 MiB, and 900 for each GiB of payload;
 - by one trim of over 524,288 extents in one group, or on a small device by trims of very small extents;
 - by new data or a rebuild, while a crashed host's versions stay. They do not count as usage.
 

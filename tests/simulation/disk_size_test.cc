@@ -26,6 +26,19 @@ class DiskSize : public testing::Test {
     return pool.get_seconds() - start_seconds;
   }
 
+  /// Returns the number of those writes' replies that ask for a retry.
+  int count_refusals(size_t block_count) {
+    int refusal_count = 0;
+    pool.get_host(0).frame_filter = [&](const Identity&, const Frame& frame) {
+      refusal_count += frame.type == MessageType::kIoReply &&
+                       frame.decode<IoReply>()->status == IoStatus::kRetryLater;
+      return kDeliverFrame;
+    };
+    measure_writes(block_count);
+    pool.get_host(0).frame_filter = nullptr;
+    return refusal_count;
+  }
+
   /// Returns the new number of blocks.
   size_t grow_disk() {
     const uint64_t size_bytes =
@@ -43,14 +56,15 @@ TEST_F(DiskSize, NewRangeIsWritableAtOnce) {
   for (int resize_count = 0; resize_count < 3; ++resize_count) {
     EXPECT_LT(measure_writes(grow_disk()), 0.3);
   }
+  EXPECT_GT(count_refusals(grow_disk()), 0);
 }
 
 TEST_F(DiskSize, NewRangeIsWritableWithoutAManager) {
   const size_t block_count = grow_disk();
   crash_managers(pool);
-  EXPECT_LT(measure_writes(kCharacterCount), 0.1);
+  EXPECT_EQ(count_refusals(kCharacterCount), 0);
   EXPECT_LT(measure_writes(block_count), 2.5);
-  EXPECT_LT(measure_writes(block_count), 0.1);
+  EXPECT_EQ(count_refusals(block_count), 0);
 }
 
 TEST_F(DiskSize, NewRangeIsWritableUnderAManagerThatIgnoresTheRequest) {
@@ -59,7 +73,7 @@ TEST_F(DiskSize, NewRangeIsWritableUnderAManagerThatIgnoresTheRequest) {
     return frame.parse(message) && message.has_disk_size_request() ? kDropFrame : kDeliverFrame;
   };
   EXPECT_LT(measure_writes(grow_disk()), 2.5);
-  EXPECT_LT(measure_writes(grow_disk()), 0.3);
+  EXPECT_EQ(count_refusals(grow_disk()), 0);
 }
 
 }  // namespace

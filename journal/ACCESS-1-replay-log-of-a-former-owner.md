@@ -21,10 +21,10 @@ Only the last was built.
 
 ## What remains
 
-A log has no proof, so a compromised former owner can erase the disk while its window is open: for 5 to 10 s, and for as long as a group is unavailable or unchecked, or a server cannot write to etcd.
+A log has no proof, so a compromised former owner can erase the disk while its window is open: for 5 to 10 s, and for as long as a group is degraded or unchecked, or a server cannot write to etcd.
 A new leader also opens the windows of the records that changed in the last 10 s of its predecessor, and of all records at the first election after the upgrade or a metadata restore.
 A proof needs servers that sign their acknowledgements.
 
 ## Cost
 
-At most one etcd write in 5 s, while disks with a previous host change. The log of a host that stays silent beyond its window is dropped, which D4 allows.
+At most one etcd write in 5 s, while disks with a previous host change. The log of a host that stays silent beyond its window is dropped, which D4 allows only if it was silent when it lost the disk. So the window [must stay open](STALE-35-closed-handover-window.md) while a rollback can still matter.

@@ -59,6 +59,7 @@ def check_script(command_line):
             "FLOWDISK_RELEASED_PROGRAM": str(REPOSITORY / "build/release-0.2.1/flowdisk"),
             "FLOWDISK_6332A21": str(REPOSITORY / "build/release-0.1.0/flowdisk"),
             "FLOWDISK_D64D0FD": str(REPOSITORY / "build/release-d64d0fd/flowdisk"),
+            "FLOWDISK_278259CF": str(REPOSITORY / "build/release-0.3.0/flowdisk"),
             "PATH": f"{REPOSITORY / 'build/release'}:{os.environ['PATH']}",
             "PYTHONPATH": ":".join(str(DIRECTORY / name) for name in MODULE_DIRECTORIES),
             "TMPDIR": temporary_directory,

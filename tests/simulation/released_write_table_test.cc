@@ -103,6 +103,17 @@ TEST_F(ReleasedWriteTableTest, StoresALateBatchWhileAServerCannotRecordItsPositi
   EXPECT_EQ(count_stored_batches(), 1);
 }
 
+TEST_F(ReleasedWriteTableTest, StoresALateBatchWhileAGroupHasOneCopy) {
+  for (ServerNode* server : cluster.get_servers()) {
+    SingleGroupCluster::delay_messages(
+        *server, [](const Message& message) { return message.peer.sync_reply().has_end(); });
+  }
+  cluster.get_server(cluster.get_map().groups(0).members(0).server()).crash();
+  cluster.run_for(30s);
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 1);
+}
+
 TEST_F(ReleasedWriteTableTest, StoresALateBatchOfARecoveredDiskUnderTheNextLeader) {
   cluster.crash_all_servers();
   ASSERT_LT(cluster.call_api("DELETE", "/v1/disks/disk-0").status, 300);

@@ -59,9 +59,9 @@ bool HandoverWindow::is_pool_settled() const {
       return false;
     }
   }
-  return std::ranges::all_of(map.groups(), [&](const pb::Group& group) {
-    return has_live_full_copy(map, group) && !may_read_unchecked_store(group);
-  });
+  // A degraded group may still return to the server that has failed, and so to its older image.
+  return summarize_groups(map).degraded_count == 0 &&
+         std::ranges::none_of(map.groups(), may_read_unchecked_store);
 }
 
 void HandoverWindow::handle_tick() {

@@ -11,5 +11,6 @@
 - **Cost:** After the upgrade, an NBD client that has only read beside a guest needs a further connection to write. So does an NBD writer beside a vhost-user client, which 0.2.1 stores as the guest even if it has not written last.
   After a rollback, a former writer's reads wait too.
 - **Open (VM-72, `--variant outlived`):** 0.2.1 stores nothing that shows a former writer that uses vhost-user, shares its process with the writer, or has outlived it. The holder passes a vhost-user connection to 0.2.1 as before.
+  The test of this fix found one more case, `agent/second_upgrade_returns_write_access.py`: the writer changes during a rollback to 0.2.1, to a process that the older record knows. Closing it needs a mark that tells a state file of 0.2.1 from one of 0.3.0.
   A crash within 0.5 s of a change still loses it if the socket directory is deleted in that time, or if it is full and the agent gets no segment.
 - **Test:** `test_former_writer_*` in `test_write_access.py`, and `former_writer_regains_access.py`.

@@ -4,11 +4,12 @@
 QEMU is connected over NBD, and has only read. A vhost-user client of another process closes its
 connection and keeps running, as QEMU does after an unplug, and the agent is killed 50 ms later.
 --verb stop sends SIGTERM instead. --control waits 2 s before the signal. --program PATH runs
-another release.
+another release. --second-restart restarts the agent once more before the write.
 """
 
 import os
 import signal
+import sys
 import time
 
 from local_pool import LocalPool, QemuClient, SetupError, get_option, run_script, wait_until
@@ -38,6 +39,12 @@ def main(is_control):
         pool.control(verb, "host-0", check=False)
         pool.control("start", "host-0")
         time.sleep(2)
+        if "--second-restart" in sys.argv:
+            # The agent's periodic check of the sockets recreates the guest's link.
+            time.sleep(12)
+            pool.control("stop", "host-0")
+            pool.control("start", "host-0")
+            time.sleep(2)
         output = (writer.execute_command("write -P 2 0 4k") or "timeout").splitlines()[0]
         return "wrote 4096/4096" not in output, f"expected an acknowledged write, got: {output}"
 

@@ -1,0 +1,52 @@
+# Review of the checks that changed after 0.3.0
+
+Model-labelled, by a model that wrote none of the changes. It covers every modified file under `tests/`, `scenarios/`, `tools/sim/`, `tools/check/` and `audit/` from 278259cf to 603aa420,
+the edits of `docs/`, and the imported reproduction scripts, whose syntax trees were compared with their originals (107 were equal). A verdict is from reading, unless it names a run.
+
+## Weaker or broken
+
+| Check | Change | Was the old one wrong? | Edit that restores it |
+| --- | --- | --- | --- |
+| `scale/large_pool.py` | A string lost its `f` and kept its doubled braces. `MachinePool` does not start (1 run), so GROW-12 and QOS-56 are not tested. | No | `coordinator-{0..1}` |
+| `snapshot_recorder.py` | 120 s for a transfer became 120 s between two replies, after records had failed. | No: it was the only check that saw the slow zeroing of the 2 TiB disk, probably LIMIT-26. | Continue the transfer, and report one of over 120 s. |
+| `record_families.py` | It deletes all orphans after a restore, before the check of the space. | Not shown: the cause of the failing record is a guess. | Report each orphan that is not a purged origin from after the backup. |
+| `ReplayLogTest.DropsAWriteOnce*` | An assertion of no replay was removed. | Yes (STALE-30), but it has no successor for a restart. | Assert one suspect write with a continuous copy. |
+| `check_write_replay.py --kill-holder` | A running agent replaces the holder. With `agent=stopped`, the replacement survives the power loss. No case uses the option. | No | Refuse the option for `running` and `stopped`. |
+| `restore_never_recovers_snapshots.py` | It repeats a command after any error, within the same 60 s. | Yes: it raced with the recovery's batches, and failed 2 of 3 runs. | Repeat only after "waits for every server's report". |
+
+## As strict or stricter
+
+| Check | Verdict |
+| --- | --- |
+| `CostlyHandshakes` waits 4 s | The old fixture was wrong. At 278259cf too, the pool's start opens 4 connections after 1 s (9 of 20 seeds; now 10), and none from 4 to 14 s. The assertions are the same. |
+| `LABEL_SUFFIX_BYTES` is 44 | Still an equality. The label has grown by the 34 bytes of `saved_position`. With 10, three records failed by 102 bytes on each server; with 44, a control passed. |
+| `WriteReplay.DelaysNoReadWhileThePartnerStaysComplete` | The old test asserted the cause of STALE-30. The new one bounds the read, which the omission was for. |
+| `ReplayLogTest.AWriteIsAtRisk*`, `ListsServersUntil*`, `TrustsNoPartner*` | Exact assertions of the new rule. The first had asserted STALE-31. |
+| `WriteReplay.ReachesAMergeWhoseBaseWasRolledBack`, `LayerRepair.CollectedExtent*`, `ReleasedWriteTableTest.LimitsTheBytes*` | The same assertions, with a set-up that keeps the precondition. The second still asserts that the replay happens. |
+| `SavedLayerState.SequenceCovers*` | A saved sequence number still implies a stored label. The old test asserted the wait behind RESTORE-44. |
+| `measure_records` | It omits one key whose value is one number. |
+| `FaultExcuses` | Each new excuse implies an old one, and three tests pin the bounds. The new step of the seeds only adds faults. |
+| `restore_lets_origin_write_into_clone.py` | A snapshot now needs the servers, so their pause follows it. It fails on 0.3.0 in 3 of 3 runs. |
+| The restore seeds purge a returned disk again | That leaves out the trigger of RESTORE-57, which has an expected failure of its own. |
+| `VirtqueueCrash.*` stops the queue first | Needed, because a ring with a dirty log now has flags while it runs (both tests fail without the stop). The stop's stores become crash points too. |
+| `LifeCycle.FirstReadOfARestoredGuest*` | The same assertions, for a write without a start mark. A marked write now runs first. |
+| `StartMarks::remove_marks` | Stricter: it clears the flags only where 0.3.0 does. The old helper hid MOVE-37. |
+| `test_holder_that_answers_a_stop_*` | The new exact flags, and one more case |
+| `test_image_of_a_fenced_vm_*` | More refusals. The removed restore of the successor's image was the exception behind VM-63. |
+| `67_import_of_images_*` passes `--trust-chain` | The old default was BACKUP-7. |
+| The tests that end an agent and its holder; `conftest.py`; `paused_guest_hangs_without_holder.py` | The same faults and assertions. Without the pause, the agent could replace the holder. |
+| `check_families.py` | The bitmap ends with its snapshot, and the fault model exempts a moved guest's first reads. Resent requests are new, and are left out only of the checks of order. |
+| `cases.tsv`, `script_runner.py` | Stricter: the tag `never` makes seven cases of VM-7 and VM-30 mandatory. |
+| `OldStore.*`, `CharacterClient`, the dashboard's test, the simulator's other files | Refactored or extended, with the same assertions |
+
+## Promises that the manual has weakened
+
+`docs/promises.md` itself had not changed.
+
+| Promise | Change | Edit |
+| --- | --- | --- |
+| B3, C5, C6 | A new write in the first second of an NBD reconnection can get `EIO`. So does each request of a migrated guest that may have lost memory, also if it has not. | A row of rank 3, and the causes in C5 and in vms.md |
+| U1, U2, C6 | The upgrade from 0.2.1 gives `EPERM` to an NBD client that has only read, or that writes beside a vhost-user client. After a rollback, a former writer's reads wait. | Add them to a row. |
+| B2 | The row VM-30 lost the writer that resends after a reply. It omits three open cases of its journal, one of which is its own workaround, a snapshot as the reader. | Restore and add them. |
+| N6 | A snapshot's record of each host stays until its clones end too. | State that in N6. |
+| none | While a fenced host is listed, the successor's own saved image is refused too. | A line in the changelog |

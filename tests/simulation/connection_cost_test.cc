@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "protocol/client.pb.h"
+#include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
 
 namespace flowdisk::sim {
@@ -211,6 +212,30 @@ TEST(PoolRestart, ASessionBacksOffWhileTheServersRefuseIt) {
 
   cluster.get_metadata().set_available(true);
   EXPECT_TRUE(disk.write_range({0, kMiB}));
+}
+
+// A handshake takes 100 ms of each process, as if they all shared a few cores.
+TEST(SlowPoolRestart, ResumesWithinTenSecondsAlthoughHandshakesAreCostly) {
+  constexpr uint32_t kHostCount = 16;
+  SimCluster cluster({.server_count = 36,
+                      .host_count = kHostCount,
+                      .layout = {.group_count = 144},
+                      .server = {.device_model = DeviceModelConfig{.units_per_second = 500}}});
+  for (size_t host = 0; host < kHostCount; ++host) {
+    cluster.add_disk({.host = host}).start_workload({.rate = 20});
+  }
+  cluster.run_for(2s);
+  cluster.get_network().get_options().handshake_cost = 100ms;
+  for (const auto& node : cluster.get_nodes()) {
+    node->crash();
+  }
+  for (const auto& node : cluster.get_nodes()) {
+    node->start();
+  }
+  cluster.run_for(12s);
+  ASSERT_TRUE(cluster.stop_workloads(120s));
+  EXPECT_THAT(cluster.list_safety_violations(), testing::IsEmpty());
+  expect_unless_open_bug("FAIL-32", cluster.get_longest_stall(), testing::Le(10));
 }
 
 TEST(NetworkLoss, StallsNoHostForASecondAlthoughAllHandshakesWouldTakeLonger) {

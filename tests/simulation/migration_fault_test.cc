@@ -415,6 +415,25 @@ TEST_F(MigrationFault, HostsWithUnwritableStateStallNoLimitedDisk) {
   expect_unless_open_bug("MOVE-23", is_completed, testing::IsTrue());
 }
 
+// The wait for the limit takes 6 s, and the backlog 3.5 s. Each change of the owner adds to that.
+TEST_F(MigrationFault, BacklogsOfBothHostsDrainAtTheLimitAfterItsWait) {
+  constexpr uint64_t kLimit = 40;
+  constexpr uint64_t kRequestsPerHost = 70;
+  attach_both_hosts(kLimit);
+  cluster.get_host(0).crash();
+  cluster.get_host(0).state_file.contents.clear();
+  for (DiskClient* client : {source, destination.get()}) {
+    client->set_queue_depth(4);
+    for (uint64_t index = 0; index < kRequestsPerHost; ++index) {
+      client->submit_request(RequestType::kRead, {index * kUnitBytes, kUnitBytes});
+    }
+  }
+  cluster.get_host(0).start();
+  const double start_seconds = cluster.get_seconds();
+  ASSERT_TRUE(cluster.wait_until([&] { return source->is_idle() && destination->is_idle(); }, 20s));
+  expect_unless_open_bug("FAIL-33", cluster.get_seconds() - start_seconds, testing::Le(10));
+}
+
 TEST_F(MigrationFault, DelayedSessionOpensBeforeTheOwnershipMovesAgain) {
   attach_both_hosts();
   cluster.get_host(1).state_file.save_latency = {1s, 1001ms};

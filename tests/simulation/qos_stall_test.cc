@@ -186,6 +186,20 @@ TEST_P(SlowQosStall, LargeWritersBesideADeviceAt40Percent) {
   expect_no_stall(pool, pool.run_period(30s));
 }
 
+/// The queue drains, so no stall shows how long a request waits.
+TEST_P(SlowQosStall, QueuedLargeWritesBesideTwoSlowDevices) {
+  QosPool pool({.manager_mode = GetParam(), .server_count = 8, .server_capacity = 1000});
+  pool.add_reserved_disks({.load = 0.88, .disk_count = 8, .demand = 0});
+  add_large_writers(pool, 6, 4);
+  pool.run_storm(2s);
+  slow_device(pool, 0.25);
+  pool.get_server(2).get_role().set_model_speed(0.25);
+  expect_no_stall(pool, pool.run_period(16s));
+  ASSERT_TRUE(pool.stop_workloads());
+  expect_unless_open_bug("FAIL-41", get_max_latency_seconds(pool.greedy_disks),
+                         testing::Lt(check::kMaxStallSeconds));
+}
+
 TEST_P(SlowQosStall, ManyWritersBesideADeviceAt30Percent) {
   QosPool pool({.manager_mode = GetParam(), .server_capacity = 1500});
   pool.add_reserved_disks({.load = 0.38,

@@ -147,6 +147,26 @@ TEST_F(LeaveForSlowness, IsReportedAndEndsWhileTwoFailedServersLeaveGroupsUnavai
   expect_promises();
 }
 
+// The rejoin delay grows with each leave. The seeds wait 120 s for the groups of a healed pool.
+TEST(RepeatedLeave, EndsWithinTwoMinutesOfTheRecovery) {
+  SimCluster cluster;
+  cluster.add_disk().start_workload({.rate = 100, .sizes = {{kSectorBytes}}});
+  cluster.run_for(3s);
+  const auto is_absent = [&] { return is_on_leave(cluster.get_map().servers(1)); };
+  double leave_seconds = 0;
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(cluster.wait_until_replicated());
+    cluster.get_simulation().set_cpu_options(
+        "server-1", {.speed = 1, .steal_fraction = 0.8, .steal_pause = {50ms, 100ms}});
+    ASSERT_TRUE(cluster.wait_until(is_absent));
+    cluster.get_simulation().set_cpu_options("server-1", {});
+    const double recovery_seconds = cluster.get_seconds();
+    ASSERT_TRUE(cluster.wait_until([&] { return !is_absent(); }, 900s));
+    leave_seconds = cluster.get_seconds() - recovery_seconds;
+  }
+  expect_unless_open_bug("FAIL-33", leave_seconds, testing::Le(120));
+}
+
 // A third copy of the returning servers' writes would exceed the pool's capacity.
 TEST(SlowRecovery, EveryWindowHoldsFromTenSecondsAfterTwoDevicesRecover) {
   constexpr uint32_t kServerCount = 12;

@@ -48,6 +48,27 @@ class UnmetReport : public testing::Test {
     EXPECT_THAT(list_event_causes(), AllOf(Not(IsEmpty()), Each(cause)));
   }
 
+  /// Stops the agent for 2 s. The client's process does not run until 500 ms after another one has
+  /// connected.
+  void restart_agent_before_late_requests(bool loses_state_file) {
+    SimDisk& disk = start_flow(1000, 800, 8);
+    cluster.run_for(8s);
+    cluster.get_host(0).crash();
+    if (loses_state_file) {
+      cluster.get_host(0).state_file.contents.clear();
+    }
+    disk.stop_workloads();
+    disk.get_client().close();
+    cluster.run_for(2s);
+    cluster.get_host(0).start();
+    DiskClient& reader = disk.connect_reader(disk.get_client().get_socket_path());
+    ASSERT_TRUE(cluster.wait_until([&] { return reader.is_connected(); }));
+    cluster.run_for(500ms);
+    for (uint64_t index = 0; index < 8; ++index) {
+      reader.submit_request(check::RequestType::kRead, {index * kUnitBytes, kUnitBytes});
+    }
+  }
+
   SimCluster cluster;
 };
 
@@ -159,21 +180,16 @@ TEST_F(UnmetReport, AgentRestart) {
 }
 
 TEST_F(UnmetReport, AgentRestartBeforeALateRequest) {
-  SimDisk& disk = start_flow(1000, 800, 8);
-  cluster.run_for(8s);
-  cluster.get_host(0).crash();
-  // The client's process does not run until 500 ms after another one has connected.
-  disk.stop_workloads();
-  disk.get_client().close();
-  cluster.run_for(2s);
-  cluster.get_host(0).start();
-  DiskClient& reader = disk.connect_reader(disk.get_client().get_socket_path());
-  ASSERT_TRUE(cluster.wait_until([&] { return reader.is_connected(); }));
-  cluster.run_for(500ms);
-  for (uint64_t index = 0; index < 8; ++index) {
-    reader.submit_request(check::RequestType::kRead, {index * kUnitBytes, kUnitBytes});
-  }
+  restart_agent_before_late_requests(/*loses_state_file=*/false);
   expect_cause("failover", 2s);
+}
+
+TEST_F(UnmetReport, AgentRestartWithoutItsStateFileBeforeALateRequest) {
+  restart_agent_before_late_requests(/*loses_state_file=*/true);
+  cluster.run_for(10s);
+  EXPECT_THAT(call_api_checked(cluster, "GET", "/v1/events?type=reservation_unknown").at("items"),
+              Not(IsEmpty()));
+  expect_unless_open_bug("QOS-40", list_event_causes().size(), testing::Gt(0U));
 }
 
 /// As in scenarios/qos/zipf-slow-20.toml.
@@ -368,6 +384,22 @@ TEST_F(UnmetReport, ClosedLoopOnAnAgentThatIsOftenPausedIsUnmet) {
   }
   ASSERT_LT(disk.measure_period({1, 7}).units_per_second, 3800);
   EXPECT_EQ(get_flow_state(), "unmet host_stalled");
+}
+
+// A payment disk of scenarios/dunvale.toml, on a virtual machine that loses 40% of its time.
+TEST_F(UnmetReport, PacedDiskOnAStarvedHostMeetsItsWindowsOrIsReported) {
+  cluster.get_network().get_options().latency = {1ms, 2ms};
+  cluster.get_simulation().set_cpu_options(
+      "host-0", {.speed = 1, .steal_fraction = 0.4, .steal_pause = {20ms, 150ms}});
+  SimDisk& disk = start_flow(1000, 950, 128);
+  cluster.run_for(15s);
+  ASSERT_TRUE(cluster.stop_workloads());
+  cluster.run_for(7s);
+  const auto result =
+      check::check_reservation(cluster.get_plan(), disk.get_record().info,
+                               check::score_windows(cluster.get_plan(), disk.get_record()));
+  EXPECT_TRUE(result.missed_count == 0 || !list_event_causes().empty());
+  expect_unless_open_bug("QOS-60", result.missed_count, testing::Eq(0U));
 }
 
 TEST_F(UnmetReport, EventCoversTheWholeStallOfAHost) {

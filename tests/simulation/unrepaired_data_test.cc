@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/cluster/stored_data.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -199,20 +200,32 @@ TEST(Scrub, KeepsItsPeriodUnderLoad) {
   EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body["corrupt_extents"], 2);
 }
 
-// One read at a time would take 20 s for the 512 fragments.
-TEST(Scrub, KeepsItsPeriodWithMoreReadsThanTheirLatencyAllowsInTurn) {
+/// Corrupts 4 of 512 fragments, and returns how many of them a scrub of 8 s finds within 10 s.
+int count_scrubbed_corruptions(Duration read_latency) {
   constexpr uint64_t kDiskBytes = 32 * kMiB;
   ClusterOptions options{.server_count = 3, .layout = {.group_count = 1}};
-  options.server.device_model = DeviceModelConfig{.read_latency = 40ms};
+  options.server.device_model = DeviceModelConfig{.read_latency = read_latency};
   options.server.scrub_period = 8s;
   SimCluster cluster(options);
-  ASSERT_TRUE(cluster.add_disk({.size_bytes = kDiskBytes}).write_range({0, kDiskBytes}));
+  EXPECT_TRUE(cluster.add_disk({.size_bytes = kDiskBytes}).write_range({0, kDiskBytes}));
   cluster.run_for(5s);
   for (uint64_t offset = 0; offset < kDiskBytes; offset += kDiskBytes / 4) {
     corrupt_range(cluster, 0, {offset, kSectorBytes});
   }
   cluster.run_for(options.server.scrub_period + 2s);
-  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body["corrupt_extents"], 4);
+  return cluster.call_api("GET", "/v1/servers/server-0").body["corrupt_extents"];
+}
+
+// One read at a time would take 20 s.
+TEST(Scrub, KeepsItsPeriodWithMoreReadsThanTheirLatencyAllowsInTurn) {
+  EXPECT_EQ(count_scrubbed_corruptions(40ms), 4);
+}
+
+// As on an overloaded machine, where each read waits for a core. Eight at a time take 19 s.
+TEST(Scrub, KeepsItsPeriodWithMoreReadsThanItKeepsInFlight) {
+  const int found_count = count_scrubbed_corruptions(300ms);
+  EXPECT_GT(found_count, 0);
+  expect_unless_open_bug("REPAIR-21", found_count, testing::Eq(4));
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 // A host agent whose state file cannot be written keeps its disks and its promises.
 #include "simulation/host_support.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -144,20 +145,61 @@ TEST_P(UnwritableState, LimitedDiskServesAfterTwoRestartsWithoutAManager) {
   EXPECT_GE(measure_rate(cluster, disk, 2s), 49);
 }
 
-TEST(UnsavedLimit, HoldsAfterARestartWithoutAManager) {
+/// Returns the rate after a restart of an agent that could not save a limit of 200.
+double measure_rate_with_unsaved_limit(bool restarts_servers) {
   SimCluster cluster;
   SimDisk& disk = cluster.add_disk({.name = "vm", .limit = 1000});
   cluster.run_for(2s);
   HostNode& host = cluster.get_host(0);
   host.state_file.is_unwritable = true;
   host.state_file.failed_save_effect_probability = 0;
-  ASSERT_EQ(cluster.call_api("PUT", "/v1/disks/vm/policy", {{"limit", 200}}).status, 200);
+  EXPECT_EQ(cluster.call_api("PUT", "/v1/disks/vm/policy", {{"limit", 200}}).status, 200);
   cluster.run_for(5s);
   crash_managers(cluster);
-  host.restart();
+  host.crash();
+  if (restarts_servers) {
+    for (ServerNode* server : cluster.get_servers()) {
+      server->restart();
+    }
+  }
+  host.start();
   disk.start_workload(kSectorFlood);
   cluster.run_for(10s);
-  EXPECT_THAT(measure_rate(cluster, disk, 5s), testing::AllOf(testing::Le(200), testing::Ge(195)));
+  return measure_rate(cluster, disk, 5s);
+}
+
+TEST(UnsavedLimit, HoldsAfterARestartWithoutAManager) {
+  EXPECT_THAT(measure_rate_with_unsaved_limit(/*restarts_servers=*/false),
+              testing::AllOf(testing::Le(200), testing::Ge(195)));
+}
+
+TEST(UnsavedLimit, HoldsAfterARestartOfAllServersWithoutAManager) {
+  const double rate = measure_rate_with_unsaved_limit(/*restarts_servers=*/true);
+  EXPECT_THAT(rate, testing::AllOf(testing::Le(1000), testing::Ge(195)));
+  expect_unless_open_bug("AGENT-4", rate, testing::Le(200));
+}
+
+/// Returns the number of events for a miss without a manager, which precedes the agent's restart.
+size_t count_events_of_earlier_miss(bool is_state_unwritable) {
+  SimCluster cluster;
+  cluster.add_disk({.reservation = 1000})
+      .start_workload({.rate = 800, .queue_depth = 64, .write_share = 1});
+  cluster.run_for(3s);
+  cluster.get_host(0).state_file.is_unwritable = is_state_unwritable;
+  crash_managers(cluster);
+  pause_node(cluster, cluster.get_server(1), 400ms);
+  EXPECT_TRUE(cluster.stop_workloads());
+  cluster.run_for(8s);
+  cluster.get_host(0).restart();
+  cluster.get_manager(0).start();
+  cluster.run_for(8s);
+  return call_api_checked(cluster, "GET", "/v1/events?type=reservation_unmet").at("items").size();
+}
+
+TEST(UnsavedMiss, IsReportedAfterARestart) {
+  EXPECT_GT(count_events_of_earlier_miss(/*is_state_unwritable=*/false), 0);
+  expect_unless_open_bug("AGENT-4", count_events_of_earlier_miss(/*is_state_unwritable=*/true),
+                         testing::Gt(0U));
 }
 
 TEST(SparseDeviceFile, StatusListsTheWarningOfAServerThatServes) {

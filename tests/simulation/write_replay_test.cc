@@ -3,6 +3,7 @@
 #include "protocol/channel.h"
 #include "protocol/session_codec.h"
 #include "server/requests/extent_merge.h"
+#include "simulation/open_bug.h"
 #include "simulation/write_replay_fixtures.h"
 
 namespace flowdisk::sim {
@@ -581,6 +582,19 @@ TEST_F(WriteReplay, EndsWithAnAcceptedLoss) {
               200);
   }
   EXPECT_TRUE(cluster.read_block());
+}
+
+TEST_F(WriteReplay, LeavesNoLostMarkerAfterAnAcceptedLoss) {
+  ASSERT_TRUE(cluster.write_block());
+  roll_back_without_partner();
+  ASSERT_EQ(
+      cluster.call_api("POST", "/v1/servers/server-0/abandon", {{"accept_data_loss", true}}).status,
+      200);
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock));
+  cluster.disk.read_range(kBlock);
+  const check::Request read = cluster.disk.get_record().requests.back();
+  EXPECT_THAT(read.outcome, testing::AnyOf(check::Outcome::kSuccess, check::Outcome::kError));
+  expect_unless_open_bug("FAIL-33", read.error_number, testing::Eq(0));
 }
 
 /// Sends one replay to server 1, of a write that no server has.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/runtime/simulation.h"
+#include "simulation/open_bug.h"
 
 namespace flowdisk {
 namespace {
@@ -214,6 +215,28 @@ TEST_F(FullClientQueue, DemandAboveItsMeanIsUnmetIfARequestWaitsTooLong) {
 TEST_F(FullClientQueue, DemandBelowItsMeanIsMetIfNoRequestWaitsTooLong) {
   EXPECT_EQ(count_reported_windows(400, 325), 0);
   EXPECT_LT(max_latency, kOverdueTolerance);
+}
+
+// Each batch takes the queue to its highest depth so far, as the refill of a full queue does.
+TEST_F(UnmetDetectorTest, PacedBatchesThatNeverWaitTooLongAreMet) {
+  constexpr int kBatchSize = 8;
+  constexpr Duration kBatchInterval = 32ms;
+  Duration max_latency{};
+  for (Duration delay{}; delay < 9s; delay += kBatchInterval) {
+    for (int index = 0; index < kBatchSize; ++index) {
+      simulation.schedule_after(delay, [&] {
+        submit_request([&, arrival_time = simulation.now()] {
+          max_latency = std::max(max_latency, simulation.now() - arrival_time);
+        });
+      });
+    }
+  }
+  EXPECT_EQ(count_missed_windows(6s), 0);
+  service_time = kBatchInterval * 103 / 100 / kBatchSize;
+  simulation.schedule_after(1500ms, [this] { service_time = 0ns; });
+  const int reported_count = count_missed_windows(3s);
+  ASSERT_LT(max_latency, kOverdueTolerance);
+  sim::expect_unless_open_bug("QOS-25", reported_count, testing::Eq(0));
 }
 
 TEST_F(UnmetDetectorTest, OneSlowRequestOfAPacedFlowIsMet) {

@@ -1,4 +1,5 @@
 // A store with too many segments for its recovery to read each.
+#include "simulation/open_bug.h"
 #include "store/format.h"
 #include "store/index/index_storage.h"
 #include "unit/store/store_fixture.h"
@@ -53,8 +54,10 @@ TEST_F(LargeStoreTest, TheCacheOfAnArrayHoldsTheInteriorNodesWithinItsBounds) {
   EXPECT_EQ(get_capacity_for(100'000'000), 512 * kMiB);
   EXPECT_NEAR(get_capacity_for(8'000'000'000), 4'800'000'000, 1);
   EXPECT_EQ(get_capacity_for(100'000'000'000), kArrayBytes / 16384);
+  const uint64_t growth_bytes = get_capacity_for(8'000'000'000) - get_capacity_for(100'000'000);
   index.limit_cache(kGiB);
   EXPECT_EQ(get_capacity_for(8'000'000'000), kGiB);
+  sim::expect_unless_open_bug("GROW-9", growth_bytes, testing::Eq(0U));
 }
 
 TEST_F(LargeStoreTest, ACommitStartsASegmentOnlyAfterTheMarkCoversItsPredecessor) {

@@ -7,6 +7,7 @@ const STATE_COLORS = {
   degraded: 'warning',
   unknown: 'warning',
   redirected: 'warning',
+  'on leave': 'warning',
   unmet: 'bad',
   failing: 'bad',
   down: 'bad',

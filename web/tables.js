@@ -107,7 +107,7 @@ export function renderFlows(flows) {
 export function renderServers(servers) {
   const columns = [
     ['Server', (server) => server.name],
-    ['State', (server) => createBadge(server.state)],
+    ['State', (server) => createBadge(server.on_leave ? 'on leave' : server.state)],
     ['Domain', (server) => server.failure_domain],
     defineCountColumn('Units/s', 'device_iops'),
     [

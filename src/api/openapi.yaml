@@ -5,8 +5,9 @@ info:
   description: |
     Clients authenticate with a certificate of the cluster's authority. An `admin` certificate may
     call every operation, a `viewer` certificate every GET, a `provisioner` certificate also those
-    under /v1/disks, /v1/bulk, /v1/snapshots and /v1/policies, and a `hook` certificate the attachment
-    and detachment of a disk on its own host, without `force`. Only the leading manager serves
+    under /v1/disks, /v1/bulk, /v1/snapshots and /v1/policies, and a `hook` certificate `attach`,
+    `detach`, `allow-migration` and `check-restore` of a disk on its own host, without `force`.
+    Only the leading manager serves
     requests; the others answer 421 and change nothing, so the client tries `error.leader_url` or
     the next manager. After a 503 with the code `outcome_unknown` a change may have been applied.
     Rates are units (8 KiB) per second. A limit or bandwidth of 0 means none.
@@ -85,7 +86,7 @@ paths:
   /v1/disks/{name}/attach:
     parameters: [{$ref: "#/components/parameters/Name"}]
     post:
-      summary: Attach a disk. Returns once the host serves it. Repeating the request changes nothing.
+      summary: Attach a disk. Returns once the host serves it. Repeating the request changes nothing, except that `migrate` or `force` to the source of a migration gives it a new socket.
       requestBody:
         required: true
         content:
@@ -260,7 +261,7 @@ paths:
         "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/SnapshotPage"}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Take a snapshot of each of up to 20,000 disks, or of none. The attached disks of one host share an instant.
+      summary: Take a snapshot of each of up to 20,000 disks, or of none; after a 503 for over 20 disks, some may have theirs. The attached disks of one host share an instant.
       requestBody:
         required: true
         content:
@@ -487,7 +488,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/events:
     get:
-      summary: List the latest 30,000 changes of disks and policies, and the latest 10,000 other events, in the order in which they were stored.
+      summary: List the latest 30,000 changes of disks and policies, 30,000 events of reservations and failed requests, and the latest 10,000 other events, in the order in which they were stored.
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/After"
@@ -759,7 +760,7 @@ components:
         latency: {$ref: "#/components/schemas/LatencySummary"}
         iops: {type: number}
         reservation_scale: {type: number, description: The fraction of their reservations that the flows get which the servers leave unmet; 1 without such a flow.}
-        survives_server_loss: {type: boolean, description: The reservations stay within 90% of the capacity without the machine that has the most capacity.}
+        survives_server_loss: {type: boolean, description: "Every group has two complete copies, the reservations stay within 90% of the capacity without the machine that has the most capacity, and without any one machine every group keeps a complete copy that reaches a second server."}
         used_bytes: {type: integer}
         capacity_bytes: {type: integer}
         reserved_bytes: {type: integer, description: "Kept for the unwritten sectors of the disks with reserved space, both copies counted."}
@@ -769,7 +770,7 @@ components:
         degraded_groups: {type: integer}
         unavailable_groups: {type: integer}
         moving_groups: {type: integer}
-        colocated_groups: {type: integer, description: Groups with both copies on one machine or in one failure domain.}
+        colocated_groups: {type: integer, description: "Groups whose copies share a machine, a failure domain or a running kernel."}
         rebuild: {$ref: "#/components/schemas/Rebuild"}
         server_count: {type: integer}
         servers_up: {type: integer}
@@ -1080,12 +1081,13 @@ components:
     Server:
       type: object
       additionalProperties: false
-      required: [name, addresses, failure_domain, state, mode, can_stop, problem, group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, latency, used_bytes, reserved_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
+      required: [name, addresses, failure_domain, state, on_leave, mode, can_stop, problem, group_count, capacity_device_iops, planned_device_iops, bottleneck, device_iops, background_device_iops, latency, used_bytes, reserved_bytes, capacity_bytes, corrupt_extents, repaired_extents, rebuild]
       properties:
         name: {type: string}
         addresses: {type: array, items: {type: string}}
         failure_domain: {type: string}
         state: {type: string, enum: [up, down]}
+        on_leave: {type: boolean, description: "It is out of some or all of its groups for a planned restart or for its slowness, and its data is not rebuilt yet."}
         mode: {type: string, enum: [active, draining, drained]}
         can_stop: {type: boolean, description: Every group keeps a complete copy and has room for a second one if this server stops now.}
         problem: {type: string, nullable: true}

@@ -37,7 +37,8 @@ Command create_orphan_command() {
           .subcommands = {
               create_list_command("/v1/orphans", columns),
               {"recover",
-               "Create a disk that has the orphan's data",
+               "Create a disk that has the orphan's data; that of a rolled-back disk becomes "
+               "recovered-ID",
                {id, kNameParameter, size, force, kJsonFlag},
                recover_orphan},
               {"delete", "Free the orphan's space", {id, force, kJsonFlag}, delete_orphan},

@@ -295,9 +295,11 @@ void add_server_steps(const ClusterConfig& previous, const ClusterConfig& curren
     return has_new_device(previous, *current.find_node(name));
   };
   for (const std::string& name : extract_names(edits.restarted_names, is_replaced)) {
-    steps.push_back(
-        fmt::format("Replace the device of {}: after 'flowdisk wait', stop it, and start it {}",
-                    name, kBlankDeviceClause));
+    steps.push_back(fmt::format(
+        "Replace the device of {0}: after 'flowdisk wait', stop it, and start it {1}. To keep two "
+        "copies meanwhile, run 'flowdisk server drain {0} --wait' before the stop, and "
+        "'flowdisk server undrain {0}' after the start",
+        name, kBlankDeviceClause));
   }
   add_step(steps, kStartStep, edits.new_names);
   // A server is unreachable while its address differs from the cluster map's.

@@ -256,6 +256,14 @@ def check_loss_of_the_leader(page, large_cluster):
     save_screenshot(page, "stale")
 
 
+def check_server_on_leave(page, large_cluster):
+    large_cluster.control("stop", "server-0")
+    wait_for_text(page, "#servers", "server-0\ton leave")
+    large_cluster.control("start", "server-0")
+    wait_for_text(page, "#servers", "server-0\tup")
+    large_cluster.run("wait")
+
+
 def check_rebuild_progress(page, large_cluster):
     with connect_nbd(large_cluster.create_attached_disk("data", reservation=2000)) as handle:
         handle.pwrite(os.urandom(32 << 20), 0)
@@ -286,6 +294,7 @@ def test_dashboard_with_12000_disks(page, large_cluster):
     check_rows_stay_under_the_pointer(page, large_cluster)
     check_latency_and_past_misses(page, large_cluster)
     check_no_other_disk_is_shown(page, large_cluster)
+    check_server_on_leave(page, large_cluster)
     check_rebuild_progress(page, large_cluster)
     check_misses_of_a_snapshot(page, large_cluster)
     check_markup_stays_text(page, large_cluster)

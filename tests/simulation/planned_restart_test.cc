@@ -61,6 +61,8 @@ TEST_F(PlannedRestart, OfAMachineCopiesNoOldDataAndStallsNothing) {
     EXPECT_EQ(get_entry(server).down_reason(), "planned restart");
     EXPECT_EQ(get_entry(server).eviction_count(), 0);
   }
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-0").body["on_leave"], true);
+  EXPECT_EQ(cluster.call_api("GET", "/v1/servers/server-2").body["on_leave"], false);
   EXPECT_EQ(cluster.call_api("GET", "/v1/status").body["rebuild"], nullptr);
   EXPECT_EQ(copied_bytes, 0);
   cluster.get_server(0).start();

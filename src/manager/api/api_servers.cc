@@ -85,6 +85,7 @@ Json describe_server(const LeaderState& state, const pb::ClusterMap& observed_ma
           {"addresses", Json::array_t(entry.addresses().begin(), entry.addresses().end())},
           {"failure_domain", entry.failure_domain()},
           {"state", entry.is_up() ? "up" : "down"},
+          {"on_leave", is_on_leave(entry)},
           {"mode", entry.mode() == pb::ServerEntry::ACTIVE ? "active" : drain_mode},
           {"can_stop", can_stop(map, server, room) && can_stop(observed_map, server, room)},
           {"problem", make_nullable(find_server_problem(state, server))},

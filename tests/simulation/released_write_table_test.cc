@@ -4,6 +4,7 @@
 #include "manager/catalog/catalog_keys.h"
 #include "protocol/manager_link.h"
 #include "protocol/write_replay.h"
+#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 
 namespace flowdisk::sim {
@@ -36,7 +37,7 @@ class ReleasedWriteTableTest : public testing::Test {
     EXPECT_TRUE(cluster.wait_until([&] { return link->is_connected(); }));
     pb::ControlMessage message;
     pb::ReleasedWrites& batch = *message.mutable_released_writes();
-    batch.set_disk(cluster.disk.get_id());
+    batch.set_disk(disk_id);
     batch.set_records(std::string(record_bytes, '\0'));
     batch.set_is_at_risk(true);
     for (uint32_t id = 0; id < batch_count; ++id) {
@@ -53,6 +54,7 @@ class ReleasedWriteTableTest : public testing::Test {
   }
 
   SingleGroupCluster cluster;
+  DiskId disk_id = cluster.disk.get_id();
 };
 
 TEST_F(ReleasedWriteTableTest, StoresNoBatchOfAnotherHostOrOfAnInvalidSize) {
@@ -62,12 +64,64 @@ TEST_F(ReleasedWriteTableTest, StoresNoBatchOfAnotherHostOrOfAnInvalidSize) {
 }
 
 TEST_F(ReleasedWriteTableTest, LimitsTheBytesOfOneHostAcrossLeaders) {
+  // The handover window stays open.
+  cluster.crash_all_servers();
   constexpr size_t kMaxBatchCount = 40 * kMiB / kMaxReleasedBatchBytes;
   EXPECT_EQ(send_batches("host-0", kMaxBatchCount + 1), kMaxBatchCount);
   cluster.find_leader()->restart();
   cluster.run_for(10s);
   EXPECT_EQ(send_batches("host-0", kMaxBatchCount + 1), kMaxBatchCount);
   EXPECT_EQ(count_stored_batches(), kMaxBatchCount);
+}
+
+// Its records may be invented, and the next owner would apply them.
+TEST_F(ReleasedWriteTableTest, StoresNoBatchOfAHostThatHasBeenFenced) {
+  cluster.get_host(1).start();
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  ASSERT_TRUE(cluster.read_block());
+  cluster.get_host(1).crash();
+  send_batches("host-0", 1);
+  expect_unless_open_bug("ACCESS-1", count_stored_batches(), testing::Eq(size_t{0}));
+}
+
+TEST_F(ReleasedWriteTableTest, StoresNoLateBatchOfTheFormerOwnerUnderAnyLeader) {
+  cluster.run_for(11s);
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 0);
+  cluster.find_leader()->restart();
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(ReleasedWriteTableTest, StoresALateBatchWhileAServerCannotRecordItsPosition) {
+  cluster.get_network().block_both_ways({"server-0", SimMetadata::kMachine});
+  cluster.get_host(1).start();
+  SimDisk& other_disk = cluster.add_disk({.host = 1});
+  ASSERT_TRUE(other_disk.write_range(SingleGroupCluster::kBlock));
+  cluster.run_for(60s);
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 1);
+}
+
+TEST_F(ReleasedWriteTableTest, StoresALateBatchOfARecoveredDiskUnderTheNextLeader) {
+  cluster.crash_all_servers();
+  ASSERT_LT(cluster.call_api("DELETE", "/v1/disks/disk-0").status, 300);
+  const std::string target = "/v1/deleted-disks/" + format_disk_id(cluster.disk.get_id());
+  ASSERT_LT(cluster.call_api("POST", target + "/recover").status, 300);
+  cluster.run_for(60s);
+  cluster.find_leader()->restart();
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 1);
+}
+
+TEST_F(ReleasedWriteTableTest, StoresNoBatchForTheSuccessorOfARollback) {
+  ASSERT_EQ(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}}).status, 201);
+  const ApiResult result = cluster.call_api("POST", "/v1/snapshots/disk-0@a/rollback");
+  ASSERT_EQ(result.status, 200) << result.body;
+  disk_id = std::stoull(result.body.at("id").get<std::string>(), nullptr, 16);
+  ASSERT_NE(disk_id, cluster.disk.get_id());
+  send_batches("host-0", 1);
+  EXPECT_EQ(count_stored_batches(), 0);
 }
 
 TEST_F(ReleasedWriteTableTest, KeepsTheBatchesOfADeletedDiskUntilItsPurge) {

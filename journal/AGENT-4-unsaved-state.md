@@ -12,3 +12,4 @@ Found by an independent test of rates (model-labelled).
 - **Failed attempt:** An agent that could not save a lower limit raised its session counter, and a process that found a counter above its stored one sent no reply until
   it had a manager. That test then passed. But a restart also raises the counter, so `UnwritableState.LimitedDiskServesAfterTwoRestartsWithoutAManager`
   stalled for the whole outage with an unchanged limit, against P3. The servers would have to store the policy's revision, which changes their format.
+- **Since then:** That test passes. The expected failures are `UnsavedLimit.HoldsAfterARestartOfAllServersWithoutAManager`, at 993 units/s with a limit of 200, and `UnsavedMiss.IsReportedAfterARestart`.

@@ -7,3 +7,4 @@ Found by an independent test (model-labelled).
 - **Cost:** A disk that went idle within 2 s before the outage can get one event without a miss.
 - **Test:** `UnmetReport.AgentRestartBeforeALateRequest` and `rates/late_resend_hides_agent_outage.py`.
 - **Open:** An agent without its state file does not know that the disk was active. The outage then has only `reservation_unknown`.
+  `UnmetReport.AgentRestartWithoutItsStateFileBeforeALateRequest` is the expected failure.

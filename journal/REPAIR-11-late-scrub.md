@@ -18,3 +18,4 @@ The same bound matters without any overload: 5.2 TiB of scattered 8 KiB extents 
 - **Test:** `Scrub.KeepsItsPeriodWithMoreReadsThanTheirLatencyAllowsInTurn` found 2 of 4 damaged sectors before, and finds all.
 - **A fault on the way:** The first version read from the scrubber's current group, which had advanced meanwhile. The test has one group and passed, but 5 of 200 seeds failed the store's check for a pin. 1,000 seeds pass now.
 - **Not shown on processes:** With the whole pool on one core, alone or beside six busy loops, the builds before and after each passed 6 of 6. So that set-up does not reproduce the failure, and the row stays.
+- **Expected failure:** `Scrub.KeepsItsPeriodWithMoreReadsThanItKeepsInFlight` finds 2 of 4 damaged sectors if each read takes 300 ms. That latency stands for the overloaded machine.

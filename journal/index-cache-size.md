@@ -33,3 +33,4 @@ Beyond the knee, five times the memory saves 8% of the reads.
 | The same, up to 1/16,384 of the device (chosen) | Nothing changes below 895 million extents, or on a device of up to 8 TiB. The target's array takes 4.7 GiB, and at most 5.2. A full store of 4 KiB blocks gets the second row. |
 
 The cache follows the count at each checkpoint and start. It still takes at most a quarter of the server's memory, and never counts as used space.
+That growth is GROW-9, and `LargeStoreTest.TheCacheOfAnArrayHoldsTheInteriorNodesWithinItsBounds` is its expected failure.

@@ -40,3 +40,9 @@ The builds of the table's last column include it. Its other timing made `SlowTen
 ## The last run
 
 One run of 9fa143d9 on another machine, whose idle pool of 192 servers took 9.3 cores instead of 7.2, needed **15.1 s**, with two proposals of evictions. Its 400 hosts idled on **2.04** cores. No older build ran there, so FAIL-32 stays open.
+
+## In the simulator
+
+The simulator has no cores that processes share. With 192 servers, 40 hosts and 10 ms per handshake, which is about their share of 32 cores, a restart stalls for only 2.7 s.
+With 36 servers and 16 hosts it stalls for 5.9 s at 50 ms, and for 11 to 12 s at 100 ms. `SlowPoolRestart.ResumesWithinTenSecondsAlthoughHandshakesAreCostly` is that last case, as the expected failure.
+It shows that the restart's time follows the cost of the handshakes, and is no model of the measured machine.

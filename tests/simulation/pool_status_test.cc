@@ -76,6 +76,19 @@ TEST(PoolStatusTest, ServersThatOnlyTheManagersCannotReachAreUp) {
   EXPECT_EQ(get_status(cluster)["servers_up"], cluster.get_servers().size());
 }
 
+TEST(PoolStatusTest, ServerInItsRejoinDelayDiffersFromACrashedOne) {
+  SimCluster cluster;
+  const auto get_problem = [&] {
+    return cluster.call_api("GET", "/v1/servers/server-1").body.at("problem").dump();
+  };
+  cluster.get_server(1).crash();
+  cluster.run_for(3s);
+  EXPECT_THAT(get_problem(), AllOf(HasSubstr("is down"), Not(HasSubstr("rejoin delay"))));
+  cluster.get_server(1).start();
+  EXPECT_TRUE(cluster.wait_until([&] { return get_problem().contains("rejoin delay"); }, 2s));
+  EXPECT_TRUE(cluster.wait_until([&] { return get_problem() == "null"; }));
+}
+
 TEST(PoolStatusTest, RebuildCountsAsLoadAndRisk) {
   SimCluster cluster({.server_count = 5});
   ASSERT_TRUE(cluster.add_disk({.size_bytes = 256 * kMiB}).write_range({0, 256 * kMiB}));

@@ -209,7 +209,11 @@ pb::ClusterMap compute_observed_map(const LeaderState& state) {
 std::string find_server_problem(const LeaderState& state, ServerId server) {
   const pb::ServerEntry& entry = state.pool.get_map().servers(server);
   if (!entry.is_up()) {
-    return fmt::format("is down ({})", entry.down_reason());
+    const bool waits_to_rejoin = entry.eviction_count() > 0 && !is_on_leave(entry) &&
+                                 state.peers.is_connected(Role::kServer, entry.name());
+    return fmt::format(
+        "is down ({}){}", entry.down_reason(),
+        waits_to_rejoin ? ", but its process runs; its log has its rejoin delay" : "");
   }
   if (is_departing(entry)) {
     const uint32_t percentage = 100 * count_served_quarters(entry) / kAllQuarters;

@@ -651,10 +651,10 @@ TEST_P(SlowUnmetCause, NamesTheBottleneckOfAnOverload) {
   EXPECT_LT(result.lowest_ratio, 0.8);
 }
 
-/// Expects an event for each disk that missed a window, and none for a disk without a delay.
-/// Such an event for the disk named `open_bug_disk` is the expected failure QOS-25.
-void expect_agreement(SimCluster& cluster, std::string_view open_bug_disk = {}) {
-  bool is_open_bug_shown = false;
+/// Expects an event for each disk that missed a window. Returns, by name, the highest latency in ms
+/// of each disk that has an event although it met every window and never waited over 100 ms.
+std::map<std::string, int64_t> check_misses_and_list_false_events(SimCluster& cluster) {
+  std::map<std::string, int64_t> false_events;
   for (const auto& disk : cluster.get_disks()) {
     const auto result =
         check::check_reservation(cluster.get_plan(), disk->get_record().info,
@@ -667,12 +667,11 @@ void expect_agreement(SimCluster& cluster, std::string_view open_bug_disk = {}) 
     EXPECT_TRUE(is_reported || result.missed_count == 0)
         << disk->get_name() << " got " << result.lowest_ratio;
     const Duration max_latency = disk->measure_period({0, cluster.get_seconds()}).max_latency;
-    const bool has_false_event = is_reported && result.missed_count == 0 && max_latency <= 100ms;
-    is_open_bug_shown |= has_false_event;
-    EXPECT_TRUE(!has_false_event || disk->get_name() == open_bug_disk)
-        << disk->get_name() << " waited " << max_latency / 1ms << " ms";
+    if (is_reported && result.missed_count == 0 && max_latency <= 100ms) {
+      false_events[disk->get_name()] = max_latency / 1ms;
+    }
   }
-  expect_unless_open_bug("QOS-25", is_open_bug_shown, testing::IsFalse());
+  return false_events;
 }
 
 /// The parameter is the seed.
@@ -696,7 +695,7 @@ TEST_P(LimitedUnmetAgreement, EventsMatchTheClientsRecordOfTwoStalls) {
     cluster.run_for(random.generate_duration({1s, 5s}));
   }
   cluster.run_for(7s);
-  expect_agreement(cluster);
+  EXPECT_THAT(check_misses_and_list_false_events(cluster), IsEmpty());
 }
 
 /// Slows every device to a random speed for a random time, and waits for the events.
@@ -711,17 +710,12 @@ void slow_down_devices(SimCluster& cluster) {
   }
 }
 
-/// The parameter is the seed.
-class UnmetAgreement : public testing::TestWithParam<int> {};
-
-INSTANTIATE_TEST_SUITE_P(Seeds, UnmetAgreement, testing::Range(1, 7));
-/// Brief full queues, and a shortfall between two evaluations.
-INSTANTIATE_TEST_SUITE_P(Marginal, UnmetAgreement,
-                         testing::Values(45, 109, 153, 219, 353, 596, 617, 1520, 1543));
-
-TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
-  SimCluster cluster(
-      {.seed = static_cast<uint64_t>(GetParam()), .network = {.unix_latency = {5us, 1ms}}});
+/// Runs six kinds of client through one disturbance, and returns the latencies of the false events.
+/// Any change of a message moves those of QOS-25 to other seeds. They never hit the evenly paced
+/// client or the deep closed loop, whose demand the agent can infer.
+std::vector<int64_t> check_agreement_after_disturbance(uint64_t seed) {
+  SCOPED_TRACE(fmt::format("seed {}", seed));
+  SimCluster cluster({.seed = seed, .network = {.unix_latency = {5us, 1ms}}});
   for (WorkloadOptions workload :
        std::initializer_list<WorkloadOptions>{{.rate = 980, .queue_depth = 32},
                                               {.rate = 500, .is_poisson = true, .queue_depth = 16},
@@ -735,7 +729,39 @@ TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
   cluster.add_disk().start_workload(kSectorFlood);
   cluster.run_for(6s);
   slow_down_devices(cluster);
-  expect_agreement(cluster, GetParam() == 596 ? "disk-2" : "");
+  std::vector<int64_t> latencies_ms;
+  for (const auto& [name, latency_ms] : check_misses_and_list_false_events(cluster)) {
+    EXPECT_THAT(name, testing::AnyOf("disk-1", "disk-2", "disk-3", "disk-5"));
+    latencies_ms.push_back(latency_ms);
+  }
+  return latencies_ms;
+}
+
+/// The parameter is the seed.
+class UnmetAgreement : public testing::TestWithParam<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, UnmetAgreement, testing::Range(1, 7));
+/// Brief full queues, and a shortfall between two evaluations.
+INSTANTIATE_TEST_SUITE_P(Marginal, UnmetAgreement,
+                         testing::Values(45, 109, 153, 219, 353, 596, 617, 1520, 1543));
+
+TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
+  const std::vector<int64_t> latencies_ms = check_agreement_after_disturbance(GetParam());
+  EXPECT_LE(latencies_ms.size(), 1);
+  expect_unless_open_bug("QOS-25", latencies_ms, IsEmpty());
+}
+
+// Release 0.3.0 has a false event at 2% of the seeds, after a latency of 52 to 98 ms.
+TEST(SlowUnmetAgreement, AtMostOneInFifteenDisturbancesHasAFalseEvent) {
+  constexpr uint64_t kFirstSeed = 7;
+  constexpr uint64_t kSeedCount = 45;
+  std::vector<int64_t> latencies_ms;
+  for (uint64_t seed = kFirstSeed; seed < kFirstSeed + kSeedCount; ++seed) {
+    std::ranges::copy(check_agreement_after_disturbance(seed), std::back_inserter(latencies_ms));
+  }
+  EXPECT_LE(latencies_ms.size(), kSeedCount / 15);
+  EXPECT_THAT(latencies_ms, testing::Contains(testing::Lt(50)).Times(testing::Le(1)));
+  expect_unless_open_bug("QOS-25", latencies_ms, IsEmpty());
 }
 
 /// The parameter is the seed.
@@ -759,7 +785,7 @@ TEST_P(OverlapUnmetAgreement, WaitForOverlappingRequestsCountsTowardsAMiss) {
   }
   cluster.run_for(6s);
   slow_down_devices(cluster);
-  expect_agreement(cluster);
+  EXPECT_THAT(check_misses_and_list_false_events(cluster), IsEmpty());
 }
 
 }  // namespace

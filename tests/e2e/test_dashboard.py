@@ -257,7 +257,7 @@ def check_loss_of_the_leader(page, large_cluster):
 
 
 def check_server_on_leave(page, large_cluster):
-    large_cluster.control("stop", "server-0")
+    large_cluster.control("stop", "server-0", planned=True)
     wait_for_text(page, "#servers", "server-0\ton leave")
     large_cluster.control("start", "server-0")
     wait_for_text(page, "#servers", "server-0\tup")

@@ -75,9 +75,13 @@ WriteAccessRecord::WriteAccessRecord(HostContext& context, pb::StoredDisk& store
   }
   const std::string linked_process = context.guest_links.load_process(socket_path_);
   // The state file still names a guest that has left just before the agent's end.
-  const std::string guest_process = linked_process.empty() && !stored.has_write_access()
-                                        ? stored.writer_process()
-                                        : linked_process;
+  if (linked_process.empty() && stored.has_write_access() &&
+      is_unique_process(stored.writer_process()) &&
+      !has_process(stored.write_access(), stored.writer_process())) {
+    stored.clear_writer_process();
+  }
+  const std::string guest_process =
+      linked_process.empty() ? stored.writer_process() : linked_process;
   // Any later release records a running guest's connection. An older record predates a rollback.
   if (is_unique_process(guest_process) && !has_process(stored.write_access(), guest_process) &&
       (!stored.has_write_access() || context.is_process_running(guest_process))) {

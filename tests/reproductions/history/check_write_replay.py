@@ -138,6 +138,8 @@ class ReplayTest:
         holders, process_ids = agent.children(), pool.get_process_ids()
         if fate not in ("running", "stopped"):
             agent.suspend()
+        elif "--kill-holder" in sys.argv:
+            raise SetupError(f"--kill-holder excludes agent={fate}, which replaces its holder")
         if "--kill-holder" in sys.argv:
             holders[0].kill()
         victims = pool.servers + [self.host] * (fate == "killed")

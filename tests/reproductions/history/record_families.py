@@ -421,11 +421,6 @@ def record_run(pool, directory, options):
     space = record_history.purge_disks(
         pool, [disk["name"] for disk in pool.query_json("disk", "list")], injector.intervals
     )
-    # A disk that was created after the backup and purged returns as an orphan if it had a clone.
-    if "restore" in faults and (orphans := pool.query_json("orphan", "list")):
-        for orphan in orphans * len(orphans):  # A clone must be deleted before its origin.
-            pool.run_command("orphan", "delete", orphan["id"])
-        space = record_history.purge_disks(pool, [], injector.intervals)
     if unfreed_bytes := check_history.list_unfreed_bytes(space):
         run["failures"].append(
             (

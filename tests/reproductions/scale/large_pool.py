@@ -248,7 +248,7 @@ class MachinePool(LargePool):
             f'socket_directory = "{self.root}/run/{{name}}"',
             "[pool]",
             *self.options.get("pool_settings", []),
-            '[[coordinators]]\nname = "coordinator-{{0..1}}"',
+            '[[coordinators]]\nname = "coordinator-{0..1}"',
             f'address = "{self.subnet}.{{220..221}}"',
             f'[[hosts]]\nname = "host-{{0..{len(self.hosts) - 1}}}"',
         ]

@@ -6,8 +6,6 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 
 ## Design decisions
 
-- [SNAP-4: two hangs in a healed pool](SNAP-4-two-hangs.md)
-- [SNAP-5: A failed export left its snapshot attached](SNAP-5-failed-export.md)
 - [A store with a billion extents](a-billion-extents.md)
 - [What limits an agent, and the comparison with Ceph](agent-speed.md)
 - [Aggregated policies](aggregated-policies.md)
@@ -19,6 +17,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Checkpoints and starts with 12,000 disks and 92 TB](checkpoint-steps.md)
 - [Edits of the cluster file](cluster-file-edits.md)
 - [A host's cost does not depend on the number of servers (GROW-1)](connection-cost.md)
+- [Contradictions in the documents of 0.3.0](contradictions.md)
 - [Format 2 as the default, and the conversion of existing stores](converting-stores.md)
 - [What the fixes of 0.2.1 cost together](cost-of-the-fixes.md)
 - [Speed of the data path](data-path-speed.md)
@@ -41,7 +40,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [What the front ends cost](front-end-profile.md)
 - [Grants held a rising load down](grants-after-a-rise.md)
 - [The default group count follows the servers](group-count.md)
-- [Independent records of 278259cf](independent-record-stage-1.md)
+- [One verification for every image file](image-verification.md)
 - [The size of the index's cache](index-cache-size.md)
 - [The index on the device](index-on-the-device.md)
 - [Pins: a server on an index that is not in memory](index-pins.md)
@@ -99,6 +98,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [A store with damage in every segment refused its repairs](repairs-in-an-exhausted-log.md)
 - [Where the replication protocol departs from the starting design](replication-protocol.md)
 - [Reserved space](reserved-space.md)
+- [Seeds for metadata restores](restore-seeds.md)
 - [Retained versions, and the damaged last commit](retained-versions.md)
 - [Format 2 for new pools](second-format-for-new-pools.md)
 - [The seeds of 0.3.0](seeds-of-0.3.0.md)
@@ -123,6 +123,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Store layout: log, copy-on-write, or both](store-layout.md)
 - [A store's pool and server](store-owner.md)
 - [The store's CPU time per write](store-write-cpu.md)
+- [Tests that depended on the random stream](stream-dependent-tests.md)
 - [Merging a former member with its successor](successor-merge.md)
 - [One surplus budget per bottleneck](surplus-budget.md)
 - [Grants of the surplus](surplus-grants.md)
@@ -145,6 +146,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Cases without a fix](cases-without-a-fix.md)
 - [Earlier runs on many machines](earlier-runs-on-many-machines.md)
 - [Exceptions to the promises, and contradictions between the documents](exceptions-to-the-promises.md)
+- [Independent records of 278259cf](independent-record-stage-1.md)
 - [Independent runs after 3b422945](independent-runs-after-3b422945.md)
 - [Independent runs against the features of 0.3.0](independent-runs-of-0.3.0.md)
 - [Independent runs of 9fa143d9, the release candidate of 0.3.0](independent-runs-of-9fa143d9.md)
@@ -152,6 +154,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Causes of the open bugs that were found after the first list](open-finds.md)
 - [Review of the checks that changed after d64d0fd](review-of-changed-checks.md)
 - [Review of the tests that the fixes changed](review-of-changed-tests.md)
+- [Review of the checks that changed after 0.3.0](review-of-checks-after-0.3.0.md)
 - [Review of the checks and assumptions that changed after 3b422945](review-of-checks-after-3b422945.md)
 - [Review of the checks and promises that changed after 953cf9a1](review-of-checks-after-953cf9a1.md)
 - [Review of the checks that changed after f2b0da5](review-of-checks-in-0.3.0.md)
@@ -197,6 +200,13 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-24: An idle host did not notice that an earlier write was at risk](STALE-24-unnoticed-failure-of-an-earlier-write.md)
 - [STALE-26: Nothing saved the replay log of a stalled agent](STALE-26-replay-log-of-a-stalled-agent.md)
 - [STALE-27: A restarted host read without the log that etcd had for it](STALE-27-stored-log-without-a-manager.md)
+- [STALE-28: A host without a state file and a manager lost its replay log](STALE-28-log-without-state-file-or-manager.md)
+- [STALE-29: A wiped or removed partner ended the wait for a dropped write](STALE-29-dropped-write-of-a-lost-partner.md)
+- [STALE-30: A snapshot read older data from a rolled-back former member](STALE-30-snapshot-beside-former-member.md)
+- [STALE-31: A write was not at risk while its other server ran](STALE-31-write-not-at-risk-beside-its-partner.md)
+- [STALE-32: A late partner discarded an acknowledged write that nobody had read (partly fixed)](STALE-32-write-in-doubt-on-a-late-partner.md)
+- [STALE-33: A write is lost after a rollback that no running node can notice (open)](STALE-33-undetectable-rollback.md)
+- [STALE-35: the handover window dropped an honest host's log](STALE-35-closed-handover-window.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair
@@ -222,6 +232,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [REPAIR-19: the retry of a torn write was acknowledged with one copy](REPAIR-19-retry-of-a-torn-write.md)
 - [REPAIR-20: a remembered read error failed the reads of an intact last copy](REPAIR-20-remembered-error.md)
 - [REPAIR-22: the XOR of three index pages passed for a fourth](REPAIR-22-xor-of-index-pages.md)
+- [REPAIR-23: Beyond the room for retained versions, one damaged copy cost a sector](REPAIR-23-dropped-retained-versions.md)
 - [Seed 118932: the check for two copies missed a lost marker](REPAIR-holder-check.md)
 
 ### FAIL: failure detection and failover
@@ -249,6 +260,11 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [FAIL-26: a rack that reaches most hosts evicts one that reaches all](FAIL-26-rack-with-most-hosts.md)
 - [FAIL-28: a merge waits for its arbiter, which waits for the merge](FAIL-28-arbiter-waits-for-its-merge.md)
 - [FAIL-29: two of four servers that dropped requests were not evicted](FAIL-29-half-of-the-pool-drops-requests.md)
+- [FAIL-33: three seeds of 0.3.0 (open)](FAIL-33-three-seeds.md)
+- [FAIL-39: a read that waited for an unfenced group blocked a write to an available one](FAIL-39-unfenced-read-blocks-write.md)
+- [FAIL-40: Beside a failed server, a planned restart started a rebuild](FAIL-40-restart-beside-failed-server.md)
+- [FAIL-41: a queued request waits for over 10 s (open)](FAIL-41-queued-large-writes.md)
+- [FAIL-42: A large write-zeroes waited while reads waited for a dropped write](FAIL-42-zeroing-waits-for-dropped-writes.md)
 
 ### ROUTE: routes between hosts and servers
 
@@ -290,6 +306,12 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [MOVE-25: An outdated renewal failed a migrating disk's writes](MOVE-25-outdated-renewal.md)
 - [MOVE-26: a restarted source repeated a write over the destination's](MOVE-26-repeated-write-after-migration.md)
 - [MOVE-28: a short ownership lost its predecessor's release](MOVE-28-release-before-the-fences.md)
+- [MOVE-29: a write that waited in a ring during a migration took effect twice](MOVE-29-queued-write-applies-twice.md)
+- [MOVE-30: a migration's destination repeated a write over a later one](MOVE-30-start-marks.md)
+- [MOVE-31: an NBD resend replaced the write of an aborted migration's destination](MOVE-31-resend-after-aborted-migration.md)
+- [MOVE-32: a write that a second agent process had fenced ran again](MOVE-32-write-of-replaced-agent.md)
+- [MOVE-33: a sector returned to an older value on a migration's destination](MOVE-33-stalled-read-hides-run.md)
+- [MOVE-37: an agent of 0.3.0 kept the flag of complete marks](MOVE-37-stale-ring-state.md)
 
 ### AGENT: the host agent's state
 
@@ -355,6 +377,15 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [VM-55, VM-56: vhost-user's size limits kept guests from booting](VM-55-driver-limits.md)
 - [VM-58: a repeated read returned a write that had no reply](VM-58-overtaken-read.md)
 - [VM-59: NBD clients whose process the agent cannot identify](VM-59-unidentified-clients.md)
+- [VM-61: a socket holder that had ended was never replaced](VM-61-holder-is-never-replaced.md)
+- [VM-62: a migration corrupts guest memory if the agent and its holder end together](VM-62-migration-without-dirty-log.md)
+- [VM-63: a fenced VM's saved image ran on its successor's data](VM-63-fenced-image.md)
+- [VM-64: a former writer regained its write access](VM-64-former-writer-regains-access.md)
+- [VM-67: a write overtook a part of a read above 32 MiB](VM-67-write-overtakes-large-read.md)
+- [VM-68: writes before `NBD_CMD_DISC` were dropped if the client closed at once](VM-68-writes-before-disconnect.md)
+- [VM-70: after a pause, a read returned a later write of its queue](VM-70-write-passes-returned-read.md)
+- [VM-73: the refusal of VM-62 hit an intact guest](VM-73-cancelled-migration.md)
+- [VM-75: a restart after an unplug revoked an NBD client's write access](VM-75-restart-after-an-unplug.md)
 
 ### LIMIT: limits
 
@@ -375,6 +406,8 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [LIMIT-16: a disk did not get its own unconfirmed share back](LIMIT-16-unconfirmed-share.md)
 - [LIMIT-17: a disk that left an aggregated policy freed its share too early](LIMIT-17-departed-share.md)
 - [LIMIT-18: a returning server stopped a limited disk for 5 s](LIMIT-18-returning-server-restarts-the-wait.md)
+- [LIMIT-24: a rollback, a snapshot's new attachment or a change of policy forgets the limit's window](LIMIT-24-commands-forget-the-window.md)
+- [LIMIT-27: signed rates outlast a lower limit that only an agent of 0.3.0 has (open)](LIMIT-27-signed-rates-in-a-mixed-pool.md)
 
 ### QOS: reservations
 
@@ -390,7 +423,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-11: a device at 42% is not evicted (partly fixed)](QOS-11-device-that-throttles-its-peers.md)
 - [QOS-12 to QOS-16: bounds that depend on the seed](QOS-12-to-16-bounds-that-depend-on-the-seed.md)
 - [QOS-19: reservations were missed when 400 hosts started a storm](QOS-19-storm-onset-of-400-hosts.md)
-- [QOS-25: an event without a miss, after a delay of 92 ms (open)](QOS-25-event-without-a-miss.md)
+- [QOS-25: an event without a miss (open)](QOS-25-event-without-a-miss.md)
 - [QOS-26: padding reads in a full pool broke reservations](QOS-26-padding-reads.md)
 - [QOS-27: disks with overlapping requests missed their reservations](QOS-27-reservations-of-overlapping-requests.md)
 - [QOS-28: misses on a saturated host have no event](QOS-28-unreported-misses-on-a-saturated-host.md)
@@ -401,6 +434,10 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-40: an agent's outage had no event](QOS-40-late-resends.md)
 - [QOS-50: a late leave after irregular pauses](QOS-50-irregular-pauses.md)
 - [QOS-51: a disk with a backlog stayed last at the devices](QOS-51-backlog-in-a-full-pool.md)
+- [QOS-52: a disk that pauses misses its aggregated reservation, and nothing reports it](QOS-52-share-after-a-pause.md)
+- [QOS-53: 400 greedy disks on one host cut its reserved disk to 0 IOPS](QOS-53-storm-on-one-host.md)
+- [QOS-60: the main job misses windows on starved machines (open)](QOS-60-starved-hosts.md)
+- [QOS-62: a storm's onset can take the p99 beyond its goal (open)](QOS-62-onset-of-a-storm.md)
 
 ### SPACE: space
 
@@ -438,10 +475,14 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [SPACE-36: The purger asked only the last full server](SPACE-36-purger-asks-one-server.md)
 - [SPACE-37: Overwrites during a checkpoint deadlocked a store](SPACE-37-pinned-garbage.md)
 - [SPACE-39 and SPACE-40: A move within a machine leaves both copies there (one is open)](SPACE-39-move-within-a-machine.md)
+- [SPACE-41: the rollback of a disk with reserved space purged deleted disks](SPACE-41-rollback-purges-deleted-disks.md)
+- [SPACE-43: a rollback enlarged reserved space without admission](SPACE-43-rollback-grows-reservation.md)
 
 ### GROW: growth
 
 - [GROW-3: a server's start read every revocation again](GROW-3-start-after-purges.md)
+- [GROW-10: a snapshot of many disks stalls a migrating VM](GROW-10-bulk-snapshot-stalls-migration.md)
+- [GROW-13: compaction delayed a store's migration until writes waited](GROW-13-compaction-delays-a-migration.md)
 
 ### RESTORE: metadata restore
 
@@ -481,6 +522,57 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [RESTORE-37: a forced detachment of the source after a restore ended the destination's export](RESTORE-37-unreported-destination.md)
 - [RESTORE-38: a source that was detached before a restore wrote again](RESTORE-38-detached-standby-host.md)
 - [RESTORE-39: a late report undid a detachment without force](RESTORE-39-detachment-without-export.md)
+- [RESTORE-42: a restore truncates a snapshot from after a resize](RESTORE-42-truncated-snapshot.md)
+- [RESTORE-43: after a restore, an export has another snapshot's data](RESTORE-43-reader-under-a-reused-name.md)
+- [RESTORE-44, RESTORE-54, RESTORE-55: a restore loses the seal of an unused disk](RESTORE-44-seal-only-in-etcd.md)
+- [RESTORE-45: a restore loses a clone that was never attached](RESTORE-45-lost-clone.md)
+- [RESTORE-46: a second restore puts `recovered-ID` over another disk](RESTORE-46-name-collision.md)
+- [RESTORE-47: A lost site that booted again wrote into the recovered pool](RESTORE-47-returning-site.md)
+- [RESTORE-48: An etcd that returned to a snapshot ended exports and purged a live disk](RESTORE-48-outdated-etcd.md)
+- [RESTORE-49: a scan's report is dropped behind 4 MiB of layer states](RESTORE-49-dropped-layer-states.md)
+- [RESTORE-50: during a restore, thin disks take reserved space (open)](RESTORE-50-reserved-space-in-a-restore.md)
+- [RESTORE-51: a restore ends a recovered disk's reservation](RESTORE-51-lost-reservation.md)
+- [RESTORE-52, STALE-34: a clone lacks its farther ancestors](RESTORE-52-truncated-ancestors.md)
+- [RESTORE-53: `orphan delete` destroys a clone before all scans](RESTORE-53-early-orphan-deletion.md)
+- [RESTORE-57: a backup repeats a purge that an earlier restore had undone (open)](RESTORE-57-replayed-purge.md)
+
+### SNAP: snapshots
+
+- [SNAP-4: two hangs in a healed pool](SNAP-4-two-hangs.md)
+- [SNAP-5: A failed export left its snapshot attached](SNAP-5-failed-export.md)
+
+### BACKUP: exports and imports
+
+- [BACKUP-1: a failed import purges another disk of the same name](BACKUP-1-import-purges-other-disk.md)
+- [BACKUP-2: a changed backing file passed the chain check](BACKUP-2-changed-backing-file.md)
+- [BACKUP-3: a truncated qcow2 file imported as zeros](BACKUP-3-truncated-image.md)
+- [BACKUP-4: exports succeeded beyond the chain that an import can open](BACKUP-4-chain-limits.md)
+- [BACKUP-5: an export to a full file system lost its label](BACKUP-5-lost-label.md)
+- [BACKUP-6: two exports to one path both succeeded](BACKUP-6-two-exports-to-one-path.md)
+- [BACKUP-7: an image made the import copy local files](BACKUP-7-import-reads-local-files.md)
+- [BACKUP-8: `nohup` did not protect a transfer](BACKUP-8-nohup.md)
+- [BACKUP-9: the import of an allocated image stored its zeros](BACKUP-9-imported-zeros.md)
+- [BACKUP-10: an import hid the reason of `qemu-nbd`](BACKUP-10-import-errors.md)
+- [BACKUP-11: an incremental export read trimmed holes](BACKUP-11-trimmed-holes.md)
+- [BACKUP-12: an export succeeds on a base that only an import finds changed (open)](BACKUP-12-unverified-base.md)
+
+### ACCESS: what a key may do
+
+- [ACCESS-1: A host that had lost a disk could still erase it](ACCESS-1-replay-log-of-a-former-owner.md)
+- [ACCESS-2: A disk's host could erase its snapshots, and other hosts' clones](ACCESS-2-replay-into-sealed-layer.md)
+- [ACCESS-3: A snapshot's reader could make servers exit](ACCESS-3-replay-of-a-reader.md)
+- [ACCESS-4: one frame took 1.2 GiB on a server](ACCESS-4-parsed-size.md)
+- [ACCESS-5: a former member's host sets an aggregated limit for all others](ACCESS-5-forged-rates.md)
+- [ACCESS-6: a hook key took back a disk that was detached by force](ACCESS-6-hook-retakes-disk.md)
+- [ACCESS-7: A snapshot's detachment revoked no token](ACCESS-7-detached-snapshot-stays-readable.md)
+- [ACCESS-8: Servers did not know a disk's size](ACCESS-8-writes-beyond-the-disk.md)
+- [ACCESS-9: a hook key read any disk's record](ACCESS-9-hook-reads-record.md)
+
+### WEB: the dashboard
+
+- [WEB-1: the dashboard showed another disk](WEB-1-another-disk.md)
+- [WEB-2: the dashboard found misses by name](WEB-2-misses-by-name.md)
+- [WEB-3: the dashboard's tiles and badges misled](WEB-3-misleading-tiles.md)
 
 ### ADMIN: administration and security
 
@@ -536,3 +628,8 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [ADMIN-60: a disk whose writes all failed had status `ok`](ADMIN-60-failed-requests.md)
 - [ADMIN-61: a rate option took a disk out of its aggregated policy](ADMIN-61-rate-leaves-aggregated-policy.md)
 - [ADMIN-64: One stalled write made a starting server take 24 GB](ADMIN-64-first-latency-sample.md)
+- [ADMIN-65: `wait`, `CAN STOP` and `survives_server_loss` approved a stop that blocked I/O](ADMIN-65-approved-stops.md)
+- [ADMIN-66: a disk that waits for a dead ledger is `ok`, and the diagnosis advises a higher limit](ADMIN-66-ledger-outage-shown-as-limit.md)
+- [ADMIN-67: A drain never ended while another server was down](ADMIN-67-drain-beside-failed-server.md)
+- [ADMIN-69: steps of the manual that failed or misled](ADMIN-69-misleading-steps.md)
+- [ADMIN-70: `server abandon` destroyed the only copy of a detached disk's writes](ADMIN-70-abandon-ignores-stored-log.md)

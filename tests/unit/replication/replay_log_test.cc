@@ -91,15 +91,21 @@ TEST_F(ReplayLogTest, DropsAWriteOnceTheRestartedServerHasBeenComparedWithAConti
   add_write(1, 0);
   add_write(2, 1);
   restart_server(0);
-  const std::vector<LoggedWrite> writes = log.take_suspect_writes(map, kDisk);
-  ASSERT_THAT(writes, SizeIs(1));
-  EXPECT_TRUE(has_continuous_copy(map, writes[0]));
   EXPECT_EQ(log.get_write_count(), 1);
 
   group.mutable_members(0)->set_state(pb::Member::COMPLETE);
   log.record_reply(map, group.members(1), {3, 2});
   log.handle_map(map);
   EXPECT_EQ(log.get_write_count(), 0);
+}
+
+TEST_F(ReplayLogTest, ReplaysAWriteOfARestartedServerBesideAContinuousCopy) {
+  add_write(1, 0);
+  add_write(2, 1);
+  restart_server(0);
+  const std::vector<LoggedWrite> writes = log.take_suspect_writes(map, kDisk);
+  ASSERT_THAT(writes, SizeIs(1));
+  EXPECT_TRUE(has_continuous_copy(map, writes[0]));
 }
 
 TEST_F(ReplayLogTest, ReplaysAWriteOfAFormerMemberBesideAContinuousCopy) {

@@ -285,6 +285,7 @@ void Replicator::send_attempts(TransferHandle transfer) {
     }
     const ServerId server = attempt.server;
     request.flags = get_request_flags(*transfer, server);
+    attempt.watermark = request.watermark;
     servers_[server].outstanding_units += count_fragment_units(fragment);
     if (changes_data(fragment.operation)) {
       owe_watermark(server);
@@ -414,8 +415,14 @@ void Replicator::handle_refusal(TransferHandle transfer, ServerId server, IoStat
   }
   if (!transfer->retry_time) {
     const int doublings = std::min(transfer->failure_count++, 8);
+    // See `complete_write`. This write has become the oldest while the attempt was in flight.
+    const bool is_newly_oldest =
+        !writes_.empty() && &*transfer == &writes_.front() &&
+        std::ranges::find(transfer->attempts, server, &Attempt::server)->watermark <
+            transfer->sequence;
     transfer->retry_time =
-        pool_.loop.now() + std::min(kMaxRetryDelay, kMinRetryDelay * (1 << doublings));
+        pool_.loop.now() +
+        (is_newly_oldest ? 0ms : std::min(kMaxRetryDelay, kMinRetryDelay * (1 << doublings)));
     retry_timer_.start_no_later_than(*transfer->retry_time);
   }
   if (transfer->failure_count == kStalledFailureCount) {
@@ -473,6 +480,12 @@ void Replicator::complete_write(TransferHandle transfer) {
   if (transfer->layer < top_layer_) {
     --lower_layer_write_count_;
     callbacks_.on_seal_progress();
+  }
+  // A server that is short of room for retained versions accepts only the oldest write.
+  if (const auto next = std::next(transfer);
+      transfer == writes_.begin() && next != writes_.end() && next->retry_time) {
+    next->retry_time = pool_.loop.now();
+    retry_timer_.start_soon();
   }
   TransferList completed;
   completed.splice(completed.end(), writes_, transfer);

@@ -72,6 +72,8 @@ class Replicator {
     /// 0 unless a reply is awaited.
     ServerLink::CallId call = 0;
     bool has_succeeded = false;
+    /// Of the latest request.
+    uint64_t watermark = 0;
     /// From the successful reply to a write with `kIoFlagReportPosition`.
     std::optional<WritePosition> position;
   };

@@ -100,6 +100,26 @@ TEST_F(HistoryReserve, WaitingWritesCompleteOnceThePartnerAnswers) {
   EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
 }
 
+TEST_F(HistoryReserve, DeepQueueBesideACrashedHostIsAsFastAsOneWrite) {
+  create_disks(48);
+  start_overwrites();
+  cluster.get_host(0).crash();
+  cluster.get_server(1).frame_filter = nullptr;
+  cluster.get_network().reset_connections({});
+  SimDisk& disk = cluster.add_disk({.host = 1, .size_bytes = kMiB});
+  ASSERT_TRUE(disk.write_range({0, kMiB}));
+  const auto count_writes = [&](uint32_t queue_depth) {
+    const size_t earlier_count = disk.get_record().requests.size();
+    disk.start_workload({.queue_depth = queue_depth, .write_share = 1, .is_sequential = true});
+    cluster.run_for(5s);
+    disk.stop_workloads();
+    return disk.get_record().requests.size() - earlier_count;
+  };
+  const size_t single_count = count_writes(1);
+  EXPECT_GT(count_writes(64), single_count / 2);
+  EXPECT_FALSE(cluster.get_server(0).get_role().get_store()->has_history_room(ExtentKind::kData));
+}
+
 TEST_F(HistoryReserve, HasRoomForTheOldestWriteOfEveryDisk) {
   create_disks(kFragmentCount);
   start_overwrites();

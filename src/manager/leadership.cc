@@ -177,6 +177,7 @@ void Leadership::run_for_election(MetadataTransaction transaction) {
         record_ = record;
         record_value_ = record.SerializeAsString();
         record_revision_ = *revision;
+        *position_.mutable_term() = *record_.terms().rbegin();
         is_leader_ = true;
         revision_counter_ = 0;
         confirmed_time_ = start_time;

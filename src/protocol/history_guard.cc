@@ -73,7 +73,13 @@ Result<> HistoryGuard::check_response(const Observation& seen, const MetadataEnt
   const MapSummary* map = find_map(entries);
   const uint64_t pool_id = map != nullptr ? map->pool_id : leader.pool_id();
   std::string reason = leader.outdated_reason();
-  if (reason.empty() && !are_different_pools(pool_id, seen.position.pool_id())) {
+  if (!reason.empty()) {
+    // This node may have followed that etcd, and would then mark the current one.
+    if (!is_pool_fixed_ && pool_id == seen_.position.pool_id() &&
+        includes_term(leader, leader.epoch(), seen_.position.term())) {
+      seen_ = {};
+    }
+  } else if (!are_different_pools(pool_id, seen.position.pool_id())) {
     if (const std::string missing = describe_regression(seen, leader, map); !missing.empty()) {
       reason = fmt::format("{} has seen {}, which etcd lacks", node_name_, missing);
       if (pool_id != 0) {
@@ -92,7 +98,7 @@ Result<> HistoryGuard::check_response(const Observation& seen, const MetadataEnt
     return error;
   }
   if (pool_id != 0 && (!is_pool_fixed_ || pool_id == seen_.position.pool_id())) {
-    record_observation(pool_id, get_latest_term(leader, leader.epoch()), map);
+    record_observation(pool_id, get_last_changed_term(leader, leader.epoch()), map);
   }
   return {};
 }

@@ -142,10 +142,8 @@ class ReconnectingManagerLink final : public ManagerLink {
       refuse_outdated_leader(candidate, greeting.leader_epoch());
       return;
     }
-    // The greeting may count a change that is not committed yet.
-    pb::LeaderTerm term = get_latest_term(greeting, greeting.leader_epoch());
-    term.set_change_count(0);
-    advance_position(position_, greeting.pool_id(), term);
+    advance_position(position_, greeting.pool_id(),
+                     get_last_changed_term(greeting, greeting.leader_epoch()));
     leader_pool_id_ = greeting.pool_id();
     refused_pool_id_ = 0;
     leader_ = &candidate;

@@ -20,11 +20,20 @@ bool includes_term(const Source& source, uint64_t leader_epoch, const pb::Leader
            (term->nonce() == seen.nonce() && term->change_count() >= seen.change_count())));
 }
 
-/// Returns the term of `leader_epoch`, which only has that epoch unless `source` lists it.
+/// Returns the term that a node must remember of the history that ends with `leader_epoch`.
+///
+/// That is the last one with a change: a manager may win an election in an outdated etcd, and the
+/// current one lacks nothing for that. A term that `source` does not list may have had changes, so
+/// its successor is not skipped. If that is the term of `leader_epoch`, the result has only an epoch.
 template <typename Source>
-pb::LeaderTerm get_latest_term(const Source& source, uint64_t leader_epoch) {
-  if (!source.terms().empty() && source.terms().rbegin()->epoch() == leader_epoch) {
-    return *source.terms().rbegin();
+pb::LeaderTerm get_last_changed_term(const Source& source, uint64_t leader_epoch) {
+  if (int index = source.terms_size() - 1;
+      index >= 0 && source.terms(index).epoch() == leader_epoch) {
+    while (index > 0 && source.terms(index).change_count() == 0 &&
+           source.terms(index - 1).epoch() + 1 == source.terms(index).epoch()) {
+      --index;
+    }
+    return source.terms(index);
   }
   pb::LeaderTerm term;
   term.set_epoch(static_cast<uint32_t>(leader_epoch));

@@ -218,6 +218,65 @@ TEST_F(OutdatedMetadata, IsUsedAgainOnceEtcdHasItsCurrentData) {
   expect_exported_disks(cluster);
 }
 
+class ElectionInOutdatedEtcd : public testing::TestWithParam<std::tuple<bool, bool>> {};
+
+TEST_P(ElectionInOutdatedEtcd, LeavesTheCurrentEtcdUsable) {
+  const auto [lacks_only_map, restarts_nodes] = GetParam();
+  SimCluster cluster;
+  add_written_disk(cluster);
+  cluster.run_for(kSaveTime);
+  const SimMetadata::Snapshot snapshot = cluster.get_metadata().take_snapshot();
+  if (lacks_only_map) {
+    cluster.get_server(1).restart();
+    cluster.run_for(1s);
+    ASSERT_TRUE(cluster.wait_until_replicated());
+  } else {
+    add_written_disk(cluster);
+  }
+  cluster.run_for(kSaveTime);
+  crash_managers(cluster);
+  const SimMetadata::Snapshot current = cluster.get_metadata().take_snapshot();
+
+  const auto pause_servers = [&](bool is_paused) {
+    for (ServerNode* server : cluster.get_servers()) {
+      server->set_paused(is_paused);
+    }
+  };
+  pause_servers(true);
+  cluster.get_metadata().restore_snapshot(snapshot);
+  for (Node* coordinator : cluster.get_coordinators()) {
+    coordinator->restart();
+  }
+  for (int count = 0; count < 3; ++count) {
+    cluster.get_manager(0).restart();
+    cluster.run_for(1s);
+    ASSERT_NE(cluster.find_leader(), nullptr);
+  }
+  if (!lacks_only_map) {
+    // Only the manager sees this change.
+    call_api_checked(cluster, "POST", "/v1/disks", {{"name", "lost"}, {"size_bytes", kDiskBytes}});
+    cluster.get_manager(0).restart();
+    cluster.run_for(1s);
+  }
+  pause_servers(false);
+  cluster.run_for(10s);
+  ASSERT_THAT(read_leader_record(cluster).outdated_reason(), HasSubstr("which etcd lacks"));
+
+  cluster.get_metadata().restore_snapshot(current);
+  for (const auto& node : cluster.get_nodes()) {
+    if (restarts_nodes) {
+      node->restart();
+    }
+  }
+  cluster.run_for(10s);
+  ASSERT_THAT(read_leader_record(cluster).outdated_reason(), IsEmpty());
+  add_written_disk(cluster);
+  expect_exported_disks(cluster);
+}
+
+INSTANTIATE_TEST_SUITE_P(MapAndRestart, ElectionInOutdatedEtcd,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
 class LostStore : public testing::TestWithParam<bool> {};
 
 TEST_P(LostStore, ReturnsOnlyBlank) {
@@ -251,13 +310,23 @@ INSTANTIATE_TEST_SUITE_P(StoppedOrRunning, LostStore, testing::Bool());
 
 class LostSite : public testing::Test {
  protected:
-  /// The site of host-0, server-0 and server-1 attaches "disk" in a history that the restore drops.
-  void lose_site_with_attachment() {
+  /// The site of host-0 and of the first `server_count` servers attaches "disk" in a history that
+  /// the restore drops.
+  void lose_site_with_attachment(size_t server_count = 2) {
     const std::vector<MetadataEntry> backup = read_metadata(cluster);
     const pb::ClusterMap server_map = cluster.get_map();
-    cluster.isolate_machines({"server-2", "server-3", "host-1"});
-    cluster.get_server(0).crash();
-    cluster.get_server(1).crash();
+    std::vector<std::string> remaining_machines{"host-1"};
+    std::set<std::string> lost_servers;
+    for (size_t index = 0; index < 4; ++index) {
+      const std::string name = fmt::format("server-{}", index);
+      if (index < server_count) {
+        lost_servers.insert(name);
+        cluster.get_server(index).crash();
+      } else {
+        remaining_machines.push_back(name);
+      }
+    }
+    cluster.isolate_machines(remaining_machines);
     cluster.call_api("POST", "/v1/disks/disk/attach", {{"host", "host-0"}, {"force", true}}, 10s);
     cluster.run_for(1s);
     ASSERT_TRUE(cluster.get_host(0).get_role().is_exporting("disk"));
@@ -267,7 +336,7 @@ class LostSite : public testing::Test {
     erase_metadata(cluster);
     cluster.get_network().reset_connections({});
     cluster.get_network().heal_all();
-    run_restore(cluster, backup, server_map, {"server-0", "server-1"});
+    run_restore(cluster, backup, server_map, lost_servers);
   }
 
   void expect_owner_after_return() {
@@ -283,8 +352,12 @@ class LostSite : public testing::Test {
   SimDisk& disk = add_written_disk(cluster, "disk", 1);
 };
 
-TEST_F(LostSite, TakesNoDiskFromItsConfirmedOwner) {
-  lose_site_with_attachment();
+class LostSiteOfAnySize : public LostSite, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(ServerCount, LostSiteOfAnySize, testing::Range<size_t>(0, 3));
+
+TEST_P(LostSiteOfAnySize, TakesNoDiskFromItsConfirmedOwner) {
+  lose_site_with_attachment(GetParam());
   disk.start_workload({.rate = 200});
   cluster.run_for(15s);
   expect_owner_after_return();

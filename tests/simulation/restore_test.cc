@@ -67,11 +67,17 @@ TEST(MetadataRestore, RecoversLaterAttachmentsFromTheHostsWithoutDisturbingThem)
   const auto list_disks = [&] {
     return Json{get_disk("moved"), get_disk("grown"), get_disk("created"), get_disk("detached")};
   };
-  const Json expected_disks = list_disks();
+  Json expected_disks = list_disks();
   const std::string reused_id = get_disk("reused")["id"];
 
   run_restore(cluster, backup, pb::ClusterMap(cluster.get_map()));
   cluster.run_for(6s);
+  // `RestoredOwnerRenewer` gives each attached disk one new attach epoch.
+  for (Json& disk : expected_disks) {
+    if (!disk["exports"].empty()) {
+      disk["attach_epoch"] = cluster.get_map().restore_epoch() + 1;
+    }
+  }
   EXPECT_EQ(list_disks(), expected_disks);
   EXPECT_EQ(get_disk("reused")["id"], reused_id);
   EXPECT_EQ(get_disk("reused")["host"], "host-1");

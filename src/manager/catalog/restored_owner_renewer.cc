@@ -8,15 +8,6 @@ namespace {
 
 constexpr Duration kReviewInterval = 1s;
 
-/// Returns true if one restore has declared two stores lost, which can acknowledge writes by
-/// themselves. Each added server has an epoch of its own.
-bool has_lost_site(const pb::ClusterMap& map) {
-  std::set<Epoch> epochs;
-  return std::ranges::any_of(map.servers(), [&](const pb::ServerEntry& server) {
-    return server.minimum_saved_epoch() != 0 && !epochs.insert(server.minimum_saved_epoch()).second;
-  });
-}
-
 /// Requires complete scans, after which the record has every revocation that a server knows.
 bool has_confirmed_owner(const LeaderState& state, const pb::DiskRecord& disk) {
   if (!has_restored_owner(disk) || is_reader(disk) || !disk.standby_host().empty() ||
@@ -34,7 +25,7 @@ bool has_confirmed_owner(const LeaderState& state, const pb::DiskRecord& disk) {
 
 RestoredOwnerRenewer::RestoredOwnerRenewer(LeaderState& state)
     : state_(state), review_timer_(state.loop, [this] { review_owners(); }) {
-  if (has_lost_site(state.pool.get_map())) {
+  if (state.reconciler.get_restore_epoch() != 0) {
     review_timer_.start_after(kReviewInterval);
   }
 }

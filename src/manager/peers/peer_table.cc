@@ -59,6 +59,8 @@ void PeerTable::add_peer(std::unique_ptr<Channel> channel) {
   greeting.set_pool_id(leader.pool_id());
   greeting.set_restore_epoch(leader.restore_epoch());
   *greeting.mutable_terms() = leader.terms();
+  // The record may count a change that is not committed yet.
+  *greeting.mutable_terms()->rbegin() = leadership_.get_position().term();
   send(peer, message);
   callbacks_.on_connected(identity);
 }

@@ -310,6 +310,9 @@ INSTANTIATE_TEST_SUITE_P(StoppedOrRunning, LostStore, testing::Bool());
 
 class LostSite : public testing::Test {
  protected:
+  explicit LostSite(uint32_t servers_per_machine = 2)
+      : cluster({.servers_per_machine = servers_per_machine}) {}
+
   /// The site of host-0 and of the first `server_count` servers attaches "disk" in a history that
   /// the restore drops.
   void lose_site_with_attachment(size_t server_count = 2) {
@@ -344,11 +347,9 @@ class LostSite : public testing::Test {
     cluster.run_for(10s);
     EXPECT_EQ(call_api_checked(cluster, "GET", "/v1/disks/disk")["host"], "host-1");
     EXPECT_FALSE(cluster.get_host(0).get_role().is_exporting("disk"));
-    ASSERT_TRUE(cluster.stop_workloads());
-    expect_exported_disks(cluster);
   }
 
-  SimCluster cluster{{.servers_per_machine = 2}};
+  SimCluster cluster;
   SimDisk& disk = add_written_disk(cluster, "disk", 1);
 };
 
@@ -360,6 +361,20 @@ TEST_P(LostSiteOfAnySize, TakesNoDiskFromItsConfirmedOwner) {
   lose_site_with_attachment(GetParam());
   disk.start_workload({.rate = 200});
   cluster.run_for(15s);
+  expect_owner_after_return();
+  ASSERT_TRUE(cluster.stop_workloads());
+  expect_exported_disks(cluster);
+}
+
+class LostSiteWithTwoDomains : public LostSite {
+ protected:
+  LostSiteWithTwoDomains() : LostSite(1) {}
+};
+
+TEST_F(LostSiteWithTwoDomains, TakesNoDiskWhileGroupsAreUnavailable) {
+  lose_site_with_attachment();
+  cluster.run_for(15s);
+  ASSERT_GT(summarize_groups(cluster.get_map()).unavailable_count, 0);
   expect_owner_after_return();
 }
 

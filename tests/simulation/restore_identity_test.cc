@@ -1,6 +1,5 @@
 // A metadata restore keeps the identifier, the size and the contents of each disk and snapshot.
 #include "sim/cluster/metadata_backup.h"
-#include "simulation/open_bug.h"
 #include "simulation/snapshot_pool.h"
 
 namespace flowdisk::sim {
@@ -159,17 +158,81 @@ TEST_F(RestoreIdentity, DeletedDiskOfTheBackupKeepsTheRatesOfItsAttachment) {
   EXPECT_EQ(pool.get_json("disks/vm").at("reservation"), 300);
 }
 
-TEST_F(RestoreIdentity, DiskThatWasUsedAfterALostPurgeSurvivesTheBackupOfThatPurge) {
-  pool.create_disk("scratch", "ssss");
+TEST_F(RestoreIdentity, HookOfTheBackupsLastHostDoesNotAttachADiskThatWasUsedElsewhere) {
+  pool.attach_export("vm", "host-1");
+  pool.detach_export("vm", "host-1");
   backup = read_metadata(pool);
-  pool.send_request("DELETE", "disks/scratch", {{"purge", true}});
-  std::vector<MetadataEntry> newer_backup = read_metadata(pool);
-  restore_backup(0s);
-  CharacterClient client(pool, pool.attach_export("scratch"));
-  client.write_text("n");
-  backup = std::move(newer_backup);
+  pool.write_text("vm", "nnnn");
   restore_backup();
-  expect_unless_open_bug("RESTORE-57", client.read_text(), testing::Eq("nsss"));
+  EXPECT_EQ(attach_as_hook("vm"), 403);
+  pool.send_request("POST", "disks/vm/attach", {{"host", "host-1"}, {"force", true}});
+  pool.detach_export("vm", "host-1");
+  EXPECT_EQ(attach_as_hook("vm"), 200);
+}
+
+/// A restore undoes a command that no server has stored. The next one has a backup of that command.
+class UndoneCommand : public RestoreIdentity {
+ protected:
+  void undo_command(const std::string& method, const std::string& target, const Json& body = {}) {
+    backup = read_metadata(pool);
+    pool.run_for(2s);
+    pool.isolate_machines({"server-0", "server-1", "server-2", "server-3"});
+    pool.call_api(method, "/v1/" + target, body, 1s);
+    pool.run_for(200ms);
+    std::vector<MetadataEntry> newer_backup = read_metadata(pool);
+    crash_managers(pool);
+    erase_metadata(pool);
+    pool.get_network().reset_connections({});
+    pool.get_network().heal_all();
+    restore_backup(0s);
+    backup = std::move(newer_backup);
+  }
+};
+
+TEST_F(UndoneCommand, DeletionOfASnapshotLeavesItsLaterCloneIntact) {
+  pool.write_text("vm", "bbbb");
+  undo_command("DELETE", "snapshots/vm@a");
+  pool.create_clone("clone", "vm@a");
+  CharacterClient client(pool, pool.attach_export("clone"));
+  client.write_text("n");
+  restore_backup();
+  EXPECT_EQ(client.read_text(), "naaa");
+}
+
+/// The parameters are the command, and whether the disk is attached during the second restore.
+class UndoneRemoval : public UndoneCommand,
+                      public testing::WithParamInterface<std::tuple<std::string, bool>> {};
+
+INSTANTIATE_TEST_SUITE_P(Commands, UndoneRemoval,
+                         testing::Combine(testing::Values("purge", "purge_of_origin",
+                                                          "rollback"),
+                                          testing::Bool()));
+
+TEST_P(UndoneRemoval, LeavesLaterWritesIntact) {
+  const auto [command, is_attached] = GetParam();
+  pool.create_disk("scratch", "aaaa");
+  pool.create_clone("clone", "vm@a");
+  const std::string name = command == "purge" ? "scratch" : "vm";
+  const std::string id = get_id("disks/" + name);
+  pool.write_text(name, ".b");
+  command == "rollback" ? undo_command("POST", "snapshots/vm@a/rollback")
+                        : undo_command("DELETE", "disks/" + name, {{"purge", true}});
+  ASSERT_EQ(get_id("disks/" + name), id);
+  if (is_attached) {
+    CharacterClient client(pool, pool.attach_export(name));
+    client.write_text("n");
+    restore_backup();
+    EXPECT_EQ(client.read_text(), "nbaa");
+    EXPECT_EQ(get_id("disks/" + name), id);
+    return;
+  }
+  pool.write_text(name, "n");
+  restore_backup();
+  if (command == "purge") {
+    pool.send_request("POST", "orphans/" + id + "/recover",
+                      {{"name", "recovered-" + id}, {"size_bytes", kMiB}});
+  }
+  EXPECT_EQ(pool.read_text("recovered-" + id) + pool.read_text("clone"), "nbaaaaaa");
 }
 
 class SecondRestore : public RestoreIdentity, public testing::WithParamInterface<bool> {};

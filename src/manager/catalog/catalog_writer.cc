@@ -231,6 +231,12 @@ void CatalogChange::finish_recovery(DiskId id) {
       {make_key(kDeletedDiskPrefix, format_disk_id(id)), std::nullopt});
 }
 
+void CatalogChange::revive_disk(pb::DiskRecord disk) {
+  std::vector<Mutation>& mutations = get_open_transaction();
+  add_removal(mutations, *catalog_.find_any_disk(disk.id()));
+  add_record(mutations, std::move(disk));
+}
+
 void CatalogChange::add_retired_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) {
   disk.set_is_retired(true);
   disk.clear_host();

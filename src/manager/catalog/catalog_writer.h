@@ -37,6 +37,8 @@ class CatalogChange {
   void rename_disk(pb::DiskRecord disk, const std::string& name);
   /// Follows the `put_disk` of a disk that was deleted, in its transaction.
   void finish_recovery(DiskId id);
+  /// Replaces the retired record of the same identifier.
+  void revive_disk(pb::DiskRecord disk);
   /// Removes a disk, deleted or not, with its snapshots. The servers drop the data that no clone
   /// uses, and refuse a reader.
   void purge_disk(pb::DiskRecord disk);

@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "manager/catalog/catalog_keys.h"
+#include "manager/catalog/disk_revival.h"
 #include "manager/catalog/free_name.h"
 #include "manager/catalog/snapshot_index.h"
 #include "placement/group_reconciler.h"
@@ -91,13 +92,7 @@ void restore_deleted_disk(const std::string& value, EntryMap& values) {
     disk.set_name(choose_free_name("recovered", disk.id(), [&](const std::string& name) {
       return !values.contains(make_key(kDiskPrefix, name));
     }));
-    disk.clear_deletion_time_ms();
-    disk.clear_policy_name();
-    // A host that has the disk then supplies its policy.
-    disk.clear_policy_revision();
-    disk.clear_is_awaiting_share();
-    disk.clear_has_reserved_space();
-    disk.mutable_rates()->clear_reservation();
+    clear_deletion_state(disk);
     values[make_key(kDiskPrefix, disk.name())] = disk.SerializeAsString();
   }
 }
@@ -113,6 +108,31 @@ Result<> restore_retired_disks(EntryMap& values) {
     entry->second = disk.SerializeAsString();
   }
   return {};
+}
+
+template <typename Record>
+void clear_released_layers(std::string& value) {
+  if (Record record; record.ParseFromString(value) && record.layers().released_size() > 0) {
+    record.mutable_layers()->clear_released();
+    value = record.SerializeAsString();
+  }
+}
+
+/// Removes everything that makes a server drop data. An earlier restore may have undone it, and
+/// the servers report what they have stored of it.
+void remove_purges(EntryMap& values) {
+  std::erase_if(values, [](const auto& entry) {
+    pb::Revocation revocation;
+    return entry.first.starts_with(kRevocationPrefix) && revocation.ParseFromString(entry.second) &&
+           revocation.is_deleted() && !revocation.has_read_snapshot();
+  });
+  for (auto& [key, value] : values) {
+    if (key.starts_with(kRevocationPrefix)) {
+      clear_released_layers<pb::Revocation>(value);
+    } else if (key.starts_with(kDiskPrefix) || key.starts_with(kRetiredDiskPrefix)) {
+      clear_released_layers<pb::DiskRecord>(value);
+    }
+  }
 }
 
 }  // namespace
@@ -146,6 +166,10 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
   if (!leader.ParseFromString(leader_value) || leader.format_version() > kMaxCatalogFormatVersion) {
     return make_error(ErrorCode::kCorrupt, "{} is corrupt or has a format_version above {}",
                       kLeaderKey, kMaxCatalogFormatVersion);
+  }
+
+  if (map->restore_epoch() > leader.restore_epoch()) {
+    remove_purges(values);
   }
 
   uint32_t highest_epoch = std::max(leader.epoch(), map->restore_epoch());
@@ -183,6 +207,8 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
     disk.set_revision(make_revision(*epoch, 0));
     disk.set_attach_epoch_floor(*epoch);
     disk.clear_restored_attach_epoch();
+    // Another host may have used the disk since, so its hook needs the domain's UUID.
+    disk.set_is_previous_host_fenced(true);
     disk.set_is_share_estimated(!disk.policy_name().empty() && !disk.host().empty() &&
                                 disk.policy_revision() != 0);
     disk.set_restored_standby_host(disk.standby_host());

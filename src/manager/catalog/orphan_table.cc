@@ -100,8 +100,8 @@ void OrphanTable::send_request() {
   for (const auto& [id, disk] : catalog_.get_retired_disks()) {
     if (!is_reader(disk)) {
       request.add_known_disks(disk.id());
-      // Only a deletion is above this.
-      request.add_attach_epochs(std::numeric_limits<uint32_t>::max() - 1);
+      // Its retirement has revoked the last attach epoch. See `revive_used_disk`.
+      request.add_attach_epochs(disk.attach_epoch() + 1);
     }
   }
   request.mutable_orphans()->Assign(queried_orphans_.begin(), queried_orphans_.end());
@@ -172,12 +172,22 @@ std::map<DiskId, pb::Orphan> OrphanTable::collect_orphans() const {
   return orphans;
 }
 
+bool OrphanTable::has_current_report(const std::string& server) const {
+  const Scan* scan = find_value(scans_, server);
+  return scan != nullptr && scan->report.request_id() == scan->request_id;
+}
+
+bool OrphanTable::has_scanned_every_store() const {
+  return std::ranges::all_of(pool_.get_map().servers(), [this](const pb::ServerEntry& server) {
+    return has_current_report(server.name()) || server.mode() == pb::ServerEntry::REMOVED ||
+           (!server.is_up() && server.saved_epoch() < server.minimum_saved_epoch());
+  });
+}
+
 Result<> OrphanTable::check_scans_complete() const {
   const pb::ClusterMap& map = pool_.get_map();
   for (const pb::ServerEntry& server : map.servers()) {
-    const Scan* scan = find_value(scans_, server.name());
-    if (is_restored_ && server.is_up() &&
-        (scan == nullptr || scan->report.request_id() != scan->request_id)) {
+    if (is_restored_ && server.is_up() && !has_current_report(server.name())) {
       return make_error(ErrorCode::kConflict, "server '{}' has not reported its orphans yet",
                         server.name());
     }

@@ -21,6 +21,9 @@ class OrphanTable {
   std::map<DiskId, pb::Orphan> collect_orphans() const;
   /// Fails unless current reports cover every group.
   Result<> check_scans_complete() const;
+  /// Returns true if each server has a current report, unless its store is lost or removed. Groups
+  /// may then be unavailable.
+  bool has_scanned_every_store() const;
   /// Returns what the scans so far know of any disk. All layers of a deleted one are released.
   pb::LayerState get_layer_state(DiskId disk) const;
   /// Returns the snapshots from which an orphan descends.
@@ -39,6 +42,7 @@ class OrphanTable {
   void rescan_servers();
 
   void send_request();
+  bool has_current_report(const std::string& server) const;
 
   const Catalog& catalog_;
   PeerTable& peers_;

@@ -4,6 +4,7 @@
 
 #include "manager/api/api_input.h"
 #include "manager/catalog/catalog_keys.h"
+#include "manager/catalog/disk_revival.h"
 #include "manager/catalog/epoch_renewer.h"
 #include "manager/catalog/export_generation.h"
 #include "manager/catalog/metadata_restore.h"
@@ -166,7 +167,7 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
       });
   // Each step plans against the committed result of the previous one.
   for (const auto step :
-       {&RestoreReconciler::plan_reconciliation, &RestoreReconciler::plan_name_releases}) {
+       {&RestoreReconciler::plan_revivals, &RestoreReconciler::plan_reconciliation, &RestoreReconciler::plan_name_releases}) {
     writer_.submit(
         [this, host, inventory, step](CatalogChange& change) -> Result<> {
           (this->*step)(host, inventory, change);
@@ -415,6 +416,20 @@ void RestoreReconciler::plan_name_recovery(const std::string& host, const pb::In
                            disk.name());
     }
     change.add_event(pb::EventRecord::DISK_CHANGED, manager_name_, disk, action, host);
+  }
+}
+
+void RestoreReconciler::plan_revivals(const std::string& host, const pb::Inventory& inventory,
+                                      CatalogChange& change) const {
+  DiskIdSet listed_ids;
+  for (const pb::Attachment& attachment : inventory.attachments()) {
+    const pb::DiskRecord* disk = catalog_.find_any_disk(attachment.disk());
+    if (disk != nullptr && disk->is_retired() &&
+        verify_attachment_token(attachment.token(), secret_, disk->id(), attachment.attach_epoch(),
+                                host, attachment.view()) &&
+        listed_ids.insert(disk->id()).second) {
+      revive_used_disk(catalog_, *disk, attachment.attach_epoch(), restore_epoch_, change);
+    }
   }
 }
 

@@ -37,6 +37,9 @@ class RestoreReconciler {
   bool has_inventory(const std::string& host) const;
 
  private:
+  /// Calls `revive_used_disk` for each attachment of a retired disk.
+  void plan_revivals(const std::string& host, const pb::Inventory& inventory,
+                     CatalogChange& change) const;
   void plan_reconciliation(const std::string& host, const pb::Inventory& inventory,
                            CatalogChange& change) const;
   /// Returns the recovered attachments whose disks have another name in the catalog, by their name.

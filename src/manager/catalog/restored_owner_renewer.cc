@@ -8,7 +8,7 @@ namespace {
 
 constexpr Duration kReviewInterval = 1s;
 
-/// Requires complete scans, after which the record has every revocation that a server knows.
+/// Requires the servers' scans, after which the record has every revocation that a server knows.
 bool has_confirmed_owner(const LeaderState& state, const pb::DiskRecord& disk) {
   if (!has_restored_owner(disk) || is_reader(disk) || !disk.standby_host().empty() ||
       !state.feed.is_serving(disk, 0)) {
@@ -41,7 +41,7 @@ void RestoredOwnerRenewer::review_owners() {
 
 void RestoredOwnerRenewer::plan_renewals(CatalogChange& change) const {
   if (!state_.access.has_every_report(state_.pool.get_map()) ||
-      !state_.orphans.check_scans_complete()) {
+      !(state_.orphans.has_scanned_every_store() || state_.orphans.check_scans_complete())) {
     return;
   }
   for (const auto& [name, disk] : state_.catalog.get_disks()) {

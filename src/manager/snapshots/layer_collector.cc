@@ -1,5 +1,6 @@
 #include "manager/snapshots/layer_collector.h"
 
+#include "manager/catalog/disk_revival.h"
 #include "manager/leader_state.h"
 #include "manager/snapshots/layer_recovery.h"
 #include "protocol/layer_table.h"
@@ -25,6 +26,15 @@ void release_unused_layers(pb::LayerTable& table, const std::set<LayerId>& used_
     release_until(layer);
   }
   release_until(end);
+}
+
+/// Returns the latest attach epoch of which a server has a session or a revocation, or 0 if one has
+/// released the disk's present data.
+uint32_t get_stored_attach_epoch(const LeaderState& state, DiskId disk) {
+  const AccessTable::DiskAccess access = state.access.get_access(disk);
+  return is_released(state.orphans.get_layer_state(disk).table(), kMaxLayer)
+             ? 0
+             : std::max(access.owner_attach_epoch + 1, access.minimum_attach_epoch) - 1;
 }
 
 }  // namespace
@@ -101,7 +111,10 @@ void LayerCollector::remove_retired_readers(DiskId disk, CatalogChange& change) 
 
 void LayerCollector::plan_disk(const pb::DiskRecord& disk, Batch& batch) {
   if (disk.has_unknown_layers()) {
-    recover_layers(state_, disk, batch.change);
+    if (!revive_used_disk(state_.catalog, disk, get_stored_attach_epoch(state_, disk.id()),
+                          state_.reconciler.get_restore_epoch(), batch.change)) {
+      recover_layers(state_, disk, batch.change);
+    }
     return;
   }
   SnapshotIndex& index = state_.catalog.get_snapshots();

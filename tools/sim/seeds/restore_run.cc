@@ -46,7 +46,6 @@ struct Image {
   /// The servers know its size.
   bool has_stored_size = false;
   bool has_snapshots = false;
-  bool was_purged = false;
   /// To which it has ever been attached.
   std::set<std::string> hosts;
 
@@ -227,7 +226,6 @@ class RestoreRun {
         get_image(item).is_live = false;
         get_image(item).is_stored &= !is_purged;
       }
-      get_image(disk).was_purged = is_purged;
     }
   }
 
@@ -395,13 +393,6 @@ class RestoreRun {
     wait_for_reconciliation();
     adopt_listings();
     check_listings();
-    // The step of operations.md for a purge that no server had stored. See RESTORE-57.
-    for (const Json& disk : list_items("disks")) {
-      if (get_image(disk).was_purged) {
-        check_contents(disk);
-        remove_disk(cluster_.call_api("GET", "/v1/" + get_path(disk)).body, /*is_purged=*/true);
-      }
-    }
     for (const Json& item : list_images()) {
       // The others stay without a session.
       if (random_.generate_bool(0.6)) {

@@ -8,14 +8,16 @@
 - **Fix:**
   - The restored map has each lost server down, with `minimum_saved_epoch`. A store whose saved map is older never joins, and its process exits. A blank device joins as before.
     An added server gets that field too, for a store that only the lost site's map knew.
-  - After a restore with two or more lost servers, each owner that the remaining servers confirm gets an attach epoch above the restore's.
+  - After every restore, each owner that the remaining servers confirm gets an attach epoch above the restore's, also while groups are unavailable.
   - The old etcd is [outdated](RESTORE-48-outdated-etcd.md) for the remaining nodes. They read no purge from it, and mark it, so that its manager stops.
 - **Options that failed:**
   - Abandoning the lost servers in the restore, by reasoning: it needs two remaining servers, and breaks the documented drain and the return with a blank device.
   - The first item alone: all three original cases held, but in `takeover` the lost site's host still fenced the running client.
+  - Renewing only after the loss of two servers, and only once scans covered every group. A second tester's site with one server, none, or both copies of some groups
+    still took a running disk (`lost_site_takes_running_disk.py`): it needs no store to sign a token, and a restore cannot tell whether the old etcd will return.
   - Servers refusing an attach epoch between their fence and the restore's, by reasoning: a server that was down or is new has no current fence, and would refuse the real owner.
-- **Tests:** `LostStore.ReturnsOnlyBlank` and `LostSite.TakesNoDiskFromItsConfirmedOwner`.
-- **Cost:** A server that was wrongly declared lost cannot return with its data. After the loss of a site, each attached disk opens a new session once. No format change for 0.3.0.
+- **Tests:** `LostStore.ReturnsOnlyBlank`, `LostSiteOfAnySize.TakesNoDiskFromItsConfirmedOwner` and `LostSiteWithTwoDomains.*`.
+- **Cost:** A server that was wrongly declared lost cannot return with its data. After each restore, each attached disk opens a new session once. No format change for 0.3.0.
 - **Open:** A host of the lost site keeps a disk that it has attached there by force if it reaches the remaining servers before a manager has confirmed the owner
   (`LostSite.TakesNoDiskBeforeTheFirstManagerLeads`). By reading, the same holds for a detached or migrating disk. To the servers, that attachment looks like one
   from just before the loss, which a restore must recover. A VM that the operator has not moved away also continues without the writes that its own site acknowledged.

@@ -18,7 +18,10 @@
   - Checking the leader record by a poll of its own, by reasoning: a purge could be read first, or from another endpoint.
   - The first version kept the position of the read that precedes the opening of the store, and so ignored the older one in the label.
     `PurgesNoRecoveredDiskAfterAPowerLossOfThePool` failed.
-- **Tests:** `EtcdSnapshot` reverts etcd to a random point of a random history, restarts a random set of roles, and restores. `OutdatedMetadata.*` has the purge, the detachment and the older map.
+  - Remembering every term. A second tester let a manager win an election in the reverted etcd, and then started etcd with its current data, which the nodes marked as
+    lacking that term (`current_etcd_is_marked_outdated.py`). Nodes now remember the last term with a change, and a manager or coordinator forgets a position in a marked history.
+    A server or host that has followed a change in the reverted etcd still refuses the other one, which lacks that change.
+- **Tests:** `ElectionInOutdatedEtcd` has that election. `EtcdSnapshot` reverts etcd to a random point of a random history, restarts a random set of roles, and restores. `OutdatedMetadata.*` has the purge, the detachment and the older map.
 - **Cost:** Such an etcd stops administration, server failover and server starts until `metadata restore`, even if its map was current. Each read returns up to about 400 bytes more.
   A server saves its map at most once a second while the catalog changes. All fields are ignored by 0.3.0.
 - **Limits:** Nothing detects the loss of a change that no reachable node remembers. A node that has missed over 16 terms cannot check the history.

@@ -18,5 +18,5 @@ Seeds 9,000,000,000 to 9,000,001,499 passed. They had found one more bug, a [rev
 | `send_bulk` for a scan | 0; a directed test has the 4 MiB |
 
 The model accepts what operations.md describes: a deleted disk or snapshot may be listed again, a disk without data, origin or snapshot may vanish, and some attachments need `--force`.
-A purged disk that returns is purged again, as the manual says. Without that step, 2 of 800 further seeds met [RESTORE-57](RESTORE-57-replayed-purge.md).
+A purged disk that returns stays in use. That made 2 of 800 further seeds meet [RESTORE-57](RESTORE-57-replayed-purge.md).
 It waits for the servers' poll after a change that only a revocation publishes, because such a change is lost if etcd is lost within that second.

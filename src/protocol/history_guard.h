@@ -2,7 +2,8 @@
 // it started that read (protocol/metadata_history.h).
 //
 // Such an etcd counts as unavailable. The guard also marks its leader record, so that the nodes
-// that have seen less refuse it too, and no manager leads until a restore.
+// that have seen less refuse it too, and no manager leads until a restore. A node without a map of
+// its own forgets a position in a marked history.
 #pragma once
 
 #include <span>

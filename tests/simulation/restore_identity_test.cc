@@ -158,6 +158,25 @@ TEST_F(RestoreIdentity, DeletedDiskOfTheBackupKeepsTheRatesOfItsAttachment) {
   EXPECT_EQ(pool.get_json("disks/vm").at("reservation"), 300);
 }
 
+TEST_F(RestoreIdentity, OrphanKeepsTheSizeOfItsRecovery) {
+  pool.create_disk("grown", "gggg");
+  const std::string id = get_id("disks/grown");
+  std::vector<MetadataEntry> newer_backup = read_metadata(pool);
+  restore_backup();
+  pool.send_request("POST", "orphans/" + id + "/recover",
+                    {{"name", "grown"}, {"size_bytes", 4 * kMiB}});
+  backup = std::move(newer_backup);
+  restore_backup();
+  EXPECT_EQ(pool.get_json("disks/grown").at("size_bytes"), 4 * kMiB);
+}
+
+TEST_F(RestoreIdentity, FirstOwnerDoesNotWaitForTheSealerOfAnUnusedDisk) {
+  pool.take_snapshot("blank@a");
+  const Time start_time = pool.get_simulation().now();
+  CharacterClient(pool, pool.attach_export("blank")).write_text("n");
+  EXPECT_LT(pool.get_simulation().now() - start_time, 1s);
+}
+
 TEST_F(RestoreIdentity, HookOfTheBackupsLastHostDoesNotAttachADiskThatWasUsedElsewhere) {
   pool.attach_export("vm", "host-1");
   pool.detach_export("vm", "host-1");

@@ -60,6 +60,8 @@ Result<> plan_recovery(const ApiCall& call, CatalogChange& change) {
   disk.set_attach_epoch_floor(
       std::max(call.state.reconciler.get_restore_epoch(), orphan->attach_epoch()));
   disk.set_has_unknown_layers(call.state.upgrade.is_finalized());
+  // `size` may exceed the one that an earlier backup has.
+  disk.set_is_resized(call.state.upgrade.is_finalized());
   if (const pb::LayerState layers = call.state.orphans.get_layer_state(disk.id());
       !layers.ancestors().empty()) {
     *disk.mutable_view()->mutable_ancestors() = layers.ancestors();

@@ -155,8 +155,10 @@ void CatalogChange::add_space_reservation(std::vector<Mutation>& mutations, pb::
 void CatalogChange::add_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) {
   assign_name(disk, disk.id());
   if (!is_overtaking_) {
-    // A restore must find a clone that no session has opened, and keep its ancestors.
-    if (disk.revocation_sequence() == 0 && !disk.view().ancestors().empty() && !is_reader(disk)) {
+    // A restore must find a clone that no session has opened, and keep its ancestors. It also needs
+    // the size of a recovered orphan.
+    if (disk.revocation_sequence() == 0 && !is_reader(disk) &&
+        (!disk.view().ancestors().empty() || disk.is_resized())) {
       add_revocation(mutations, disk, get_minimum_attach_epoch(disk), false);
     }
     add_space_reservation(mutations, disk);

@@ -230,7 +230,11 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   released_writes_.send_batches(disk, {Role::kHost, host}, /*repeats_sent=*/update.is_complete());
   attachment.set_is_previous_epoch_unused(state != nullptr &&
                                           state->unused_attach_epoch == disk.attach_epoch() - 1);
-  if ((state != nullptr ? state->released_attach_epoch : 0) == get_previous_attach_epoch(disk)) {
+  const uint32_t previous_epoch = get_previous_attach_epoch(disk);
+  // A sealer serves no client.
+  const bool is_first_owner =
+      disk.attach_epoch_floor() == 0 && previous_epoch == disk.blank_attach_epoch();
+  if (is_first_owner || (state != nullptr ? state->released_attach_epoch : 0) == previous_epoch) {
     attachment.set_is_predecessor_released(true);
     attachment.set_predecessor_limiter_state(state != nullptr ? state->limiter_state : "");
   }

@@ -24,7 +24,8 @@ bool includes_term(const Source& source, uint64_t leader_epoch, const pb::Leader
 ///
 /// That is the last one with a change: a manager may win an election in an outdated etcd, and the
 /// current one lacks nothing for that. A term that `source` does not list may have had changes, so
-/// its successor is not skipped. If that is the term of `leader_epoch`, the result has only an epoch.
+/// its successor is not skipped. If that is the term of `leader_epoch`, the result has only an
+/// epoch.
 template <typename Source>
 pb::LeaderTerm get_last_changed_term(const Source& source, uint64_t leader_epoch) {
   if (int index = source.terms_size() - 1;

@@ -223,8 +223,7 @@ class UndoneRemoval : public UndoneCommand,
                       public testing::WithParamInterface<std::tuple<std::string, bool>> {};
 
 INSTANTIATE_TEST_SUITE_P(Commands, UndoneRemoval,
-                         testing::Combine(testing::Values("purge", "purge_of_origin",
-                                                          "rollback"),
+                         testing::Combine(testing::Values("purge", "purge_of_origin", "rollback"),
                                           testing::Bool()));
 
 TEST_P(UndoneRemoval, LeavesLaterWritesIntact) {

@@ -167,7 +167,8 @@ void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inve
       });
   // Each step plans against the committed result of the previous one.
   for (const auto step :
-       {&RestoreReconciler::plan_revivals, &RestoreReconciler::plan_reconciliation, &RestoreReconciler::plan_name_releases}) {
+       {&RestoreReconciler::plan_revivals, &RestoreReconciler::plan_reconciliation,
+        &RestoreReconciler::plan_name_releases}) {
     writer_.submit(
         [this, host, inventory, step](CatalogChange& change) -> Result<> {
           (this->*step)(host, inventory, change);

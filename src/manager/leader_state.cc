@@ -1,6 +1,7 @@
 #include "manager/leader_state.h"
 
 #include "manager/catalog/restore_guard.h"
+#include "manager/peers/disk_sizes.h"
 #include "manager/status/rollback_report.h"
 
 namespace flowdisk {
@@ -48,6 +49,7 @@ void LeaderState::handle_connected(const Identity& peer) {
   if (peer.role == Role::kHost) {
     // The connection may replace one whose end this manager has not seen.
     handle_disconnected(peer);
+    host_processes.handle_host_connected(peer.name);
     clients.handle_host_connected(peer.name);
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);
@@ -91,6 +93,10 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (is_host && message.has_client_report()) {
     clients.handle_report(peer.name, message.client_report());
     failures.handle_report(peer.name, message.client_report());
+  } else if (is_host && message.has_host_connection()) {
+    host_processes.handle_confirmation(peer.name, message.host_connection());
+  } else if (is_host && message.has_holder_problem()) {
+    host_processes.set_holder_problem(peer.name, message.holder_problem());
   } else if (is_host && message.has_inventory()) {
     reconciler.handle_inventory(peer.name, message.inventory());
   } else if (is_host && message.has_event_report()) {
@@ -118,6 +124,9 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (peer.role == Role::kServer && message.has_stored_space_report()) {
     const pb::StoredSpaceReport& report = message.stored_space_report();
     space_survey.handle_report(peer.name, report.request_id(), report.byte_count());
+  } else if (peer.role == Role::kServer && message.has_disk_size_request()) {
+    peers.send_to_peer(peer.role, peer.name,
+                       describe_disk_sizes(catalog, message.disk_size_request()));
   } else if (peer.role == Role::kServer && message.has_space_hold_reply()) {
     space_holder.handle_reply(peer.name, message.space_hold_reply());
   } else if (peer.role == Role::kServer && message.has_exclusive_space_report()) {

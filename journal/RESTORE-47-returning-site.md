@@ -15,9 +15,12 @@
   - The first item alone: all three original cases held, but in `takeover` the lost site's host still fenced the running client.
   - Renewing only after the loss of two servers, and only once scans covered every group. A second tester's site with one server, none, or both copies of some groups
     still took a running disk (`lost_site_takes_running_disk.py`): it needs no store to sign a token, and a restore cannot tell whether the old etcd will return.
+  - Leaving that epoch to pass for a takeover on the host. The disk then waited for the leases and for every group, so for good beside an unavailable one, and its logged writes
+    would not have been replayed. `Attachment.renewed_attach_epoch` now names the renewed epoch.
   - Servers refusing an attach epoch between their fence and the restore's, by reasoning: a server that was down or is new has no current fence, and would refuse the real owner.
-- **Tests:** `LostStore.ReturnsOnlyBlank`, `LostSiteOfAnySize.TakesNoDiskFromItsConfirmedOwner` and `LostSiteWithTwoDomains.*`.
-- **Cost:** A server that was wrongly declared lost cannot return with its data. After each restore, each attached disk opens a new session once. No format change for 0.3.0.
+- **Tests:** `LostStore.ReturnsOnlyBlank`, `LostSiteOfAnySize.TakesNoDiskFromItsConfirmedOwner`, `LostSiteWithTwoDomains.*`,
+  `RestoredOwner.*` and `WriteReplay.SurvivesTheNewAttachEpochOfAMetadataRestore`.
+- **Cost:** A server that was wrongly declared lost cannot return with its data. After each restore, each attached disk opens a new session once, which on a host of 0.3.0 waits as a takeover does. No format change for 0.3.0.
 - **Open:** A host of the lost site keeps a disk that it has attached there by force if it reaches the remaining servers before a manager has confirmed the owner
   (`LostSite.TakesNoDiskBeforeTheFirstManagerLeads`). By reading, the same holds for a detached or migrating disk. To the servers, that attachment looks like one
   from just before the loss, which a restore must recover. A VM that the operator has not moved away also continues without the writes that its own site acknowledged.

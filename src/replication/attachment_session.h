@@ -11,6 +11,7 @@ inline SessionOptions make_session_options(const pb::Attachment& attachment) {
   SessionOptions options{.disk = attachment.disk(),
                          .attach_epoch = attachment.attach_epoch(),
                          .token = attachment.token()};
+  options.renewed_attach_epoch = attachment.renewed_attach_epoch();
   options.view = attachment.view();
   options.first_layer = static_cast<LayerId>(attachment.first_layer());
   return options;

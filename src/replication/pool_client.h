@@ -105,6 +105,8 @@ inline uint32_t choose_first_counter(const EventLoop& loop) {
 struct SessionOptions {
   DiskId disk = 0;
   uint32_t attach_epoch = 0;
+  /// See `pb::Attachment::renewed_attach_epoch`.
+  uint32_t renewed_attach_epoch = 0;
   /// Higher than that of every earlier session of this host under `attach_epoch`. If a server
   /// knows a higher one before any fragment was sent, the session moves above it by itself.
   uint32_t counter = 1;

@@ -246,7 +246,7 @@ void ReplicatedSession::open_groups() {
   allocation_map_.clear();
   const LayerId top_layer = replicator_ ? replicator_->get_top_layer() : options_.first_layer;
   replicator_.emplace(
-      pool_, options_.disk, session_, allocation_map_, change_map_,
+      pool_, options_.disk, session_, options_.renewed_attach_epoch, allocation_map_, change_map_,
       Replicator::Callbacks{.on_fenced = [this] { lose_disk(); },
                             .on_not_open = [this](ServerId server) { opener_->reopen(server); },
                             .on_seal_progress =

@@ -51,11 +51,13 @@ bool can_accept_writes(const pb::ClusterMap& map, const pb::Group& group) {
 
 }  // namespace
 
-Replicator::Replicator(PoolView& pool, DiskId disk, Session session, AllocationMap& allocation_map,
-                       AllocationMap& change_map, Callbacks callbacks)
+Replicator::Replicator(PoolView& pool, DiskId disk, Session session, uint32_t renewed_attach_epoch,
+                       AllocationMap& allocation_map, AllocationMap& change_map,
+                       Callbacks callbacks)
     : pool_(pool),
       disk_(disk),
       session_(session),
+      renewed_attach_epoch_(renewed_attach_epoch),
       allocation_map_(allocation_map),
       change_map_(change_map),
       callbacks_(std::move(callbacks)),

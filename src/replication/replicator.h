@@ -25,8 +25,8 @@ class Replicator {
   };
 
   /// The replicator keeps both maps up to date.
-  Replicator(PoolView& pool, DiskId disk, Session session, AllocationMap& allocation_map,
-             AllocationMap& change_map, Callbacks callbacks);
+  Replicator(PoolView& pool, DiskId disk, Session session, uint32_t renewed_attach_epoch,
+             AllocationMap& allocation_map, AllocationMap& change_map, Callbacks callbacks);
   ~Replicator();
 
   /// With `repair_layer`, the fragment uses that layer instead of the top one, a zero leaves a
@@ -142,6 +142,7 @@ class Replicator {
   PoolView& pool_;
   const DiskId disk_;
   const Session session_;
+  const uint32_t renewed_attach_epoch_;
   AllocationMap& allocation_map_;
   AllocationMap& change_map_;
   Callbacks callbacks_;
@@ -157,7 +158,10 @@ class Replicator {
   Epoch map_epoch_ = pool_.map->epoch();
   std::vector<uint32_t> group_write_counts_;
   std::vector<ServerUsage> servers_;
-  WriteReplayer replayer_{pool_, disk_, session_,
+  WriteReplayer replayer_{pool_,
+                          disk_,
+                          session_,
+                          renewed_attach_epoch_,
                           [this] {
                             start_waiting_reads();
                             callbacks_.on_seal_progress();

@@ -20,11 +20,13 @@ constexpr Duration kRetryDelay = 20ms;
 
 }  // namespace
 
-WriteReplayer::WriteReplayer(PoolView& pool, DiskId disk, Session session, Task on_answered,
+WriteReplayer::WriteReplayer(PoolView& pool, DiskId disk, Session session,
+                             uint32_t renewed_attach_epoch, Task on_answered,
                              Callback<void(ServerId)> on_not_open)
     : pool_(pool),
       disk_(disk),
       session_(session),
+      owner_attach_epoch_(renewed_attach_epoch != 0 ? renewed_attach_epoch : session.attach_epoch),
       on_answered_(std::move(on_answered)),
       on_not_open_(std::move(on_not_open)) {
   handle_map();
@@ -63,7 +65,7 @@ void WriteReplayer::handle_map() {
       continue;
     }
     // Another owner may have read the older data in between, and rely on it.
-    if (write.record.attach_epoch + 1 >= session_.attach_epoch &&
+    if (write.record.attach_epoch + 1 >= owner_attach_epoch_ &&
         is_enforced(SafetyRule::kReplayWrites)) {
       Replay& replay = replays_[write.record.group];
       write.record.attach_epoch = session_.attach_epoch;

@@ -15,8 +15,8 @@ class WriteReplayer {
  public:
   /// `on_answered` runs when `is_awaited` has become false for a server, and `on_not_open` when a
   /// server may not know the session.
-  WriteReplayer(PoolView& pool, DiskId disk, Session session, Task on_answered,
-                Callback<void(ServerId)> on_not_open);
+  WriteReplayer(PoolView& pool, DiskId disk, Session session, uint32_t renewed_attach_epoch,
+                Task on_answered, Callback<void(ServerId)> on_not_open);
   /// Returns the writes of the unfinished replays to the log, for the disk's next session.
   ~WriteReplayer();
 
@@ -69,6 +69,8 @@ class WriteReplayer {
   PoolView& pool_;
   const DiskId disk_;
   const Session session_;
+  /// The first one of this owner, as far as the session knows.
+  const uint32_t owner_attach_epoch_;
   Task on_answered_;
   Callback<void(ServerId)> on_not_open_;
   bool is_stopped_ = false;

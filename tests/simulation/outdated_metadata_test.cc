@@ -7,6 +7,7 @@
 #include "simulation/host_support.h"
 #include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
+#include "simulation/write_replay_fixtures.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -277,6 +278,43 @@ TEST_P(ElectionInOutdatedEtcd, LeavesTheCurrentEtcdUsable) {
 INSTANTIATE_TEST_SUITE_P(MapAndRestart, ElectionInOutdatedEtcd,
                          testing::Combine(testing::Bool(), testing::Bool()));
 
+TEST(RestoredOwner, GetsItsNewAttachEpochWithoutAStall) {
+  SimCluster cluster;
+  cluster.add_disk({.name = "limited", .limit = 300}).start_workload({.rate = 200});
+  cluster.run_for(10s);
+  run_restore(cluster, read_metadata(cluster), pb::ClusterMap(cluster.get_map()));
+  cluster.run_for(15s);
+  EXPECT_GT(call_api_checked(cluster, "GET", "/v1/disks/limited")["attach_epoch"],
+            cluster.get_map().restore_epoch());
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  EXPECT_LT(cluster.get_longest_stall(), 0.5);
+}
+
+TEST_F(WriteReplay, SurvivesTheNewAttachEpochOfAMetadataRestore) {
+  cluster.get_network().heal_all();
+  cluster.run_for(3s);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  ASSERT_TRUE(cluster.write_block());
+  SingleGroupCluster::delay_messages(
+      server, [](const Message& message) { return message.client.open_request().has_replay(); });
+  roll_back_without_partner();
+  const pb::ClusterMap map = cluster.get_map();
+  crash_managers(cluster);
+  erase_metadata(cluster);
+  ASSERT_TRUE(restore_metadata(cluster, backup, map));
+  cluster.get_manager(0).start();
+  ASSERT_TRUE(cluster.wait_until([&] {
+    return cluster.call_api("GET", "/v1/disks/disk-0").body["attach_epoch"] >
+           cluster.get_map().restore_epoch();
+  }));
+  cluster.run_for(1s);
+  host.crash();
+  server.frame_filter = nullptr;
+  host.start();
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 5s));
+  expect_wait_for_partner();
+}
+
 class LostStore : public testing::TestWithParam<bool> {};
 
 TEST_P(LostStore, ReturnsOnlyBlank) {
@@ -376,6 +414,11 @@ TEST_F(LostSiteWithTwoDomains, TakesNoDiskWhileGroupsAreUnavailable) {
   cluster.run_for(15s);
   ASSERT_GT(summarize_groups(cluster.get_map()).unavailable_count, 0);
   expect_owner_after_return();
+  size_t available_count = 0;
+  for (uint64_t offset = 0; offset < kDiskBytes; offset += cluster.get_map().stripe_bytes()) {
+    available_count += static_cast<bool>(disk.read_range({offset, kSectorBytes}, 1s));
+  }
+  EXPECT_GT(available_count, 0);
 }
 
 TEST_F(LostSite, TakesNoDiskBeforeTheFirstManagerLeads) {

@@ -231,6 +231,9 @@ void AttachmentFeed::add_attachment(pb::AttachmentUpdate& update, const pb::Disk
   attachment.set_is_previous_epoch_unused(state != nullptr &&
                                           state->unused_attach_epoch == disk.attach_epoch() - 1);
   const uint32_t previous_epoch = get_previous_attach_epoch(disk);
+  if (disk.renewed_attach_epoch() == disk.attach_epoch()) {
+    attachment.set_renewed_attach_epoch(previous_epoch);
+  }
   // A sealer serves no client.
   const bool is_first_owner =
       disk.attach_epoch_floor() == 0 && previous_epoch == disk.blank_attach_epoch();

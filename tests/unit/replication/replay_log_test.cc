@@ -99,6 +99,15 @@ TEST_F(ReplayLogTest, DropsAWriteOnceTheRestartedServerHasBeenComparedWithAConti
   EXPECT_EQ(log.get_write_count(), 0);
 }
 
+TEST_F(ReplayLogTest, ReplaysAWriteOfARestartedServerBesideAContinuousCopy) {
+  add_write(1, 0);
+  add_write(2, 1);
+  restart_server(0);
+  const std::vector<LoggedWrite> writes = log.take_suspect_writes(map, kDisk);
+  ASSERT_THAT(writes, SizeIs(1));
+  EXPECT_TRUE(has_continuous_copy(map, writes[0]));
+}
+
 TEST_F(ReplayLogTest, ReplaysAWriteOfAFormerMemberBesideAContinuousCopy) {
   add_write(1, 0);
   add_write(2, 1);

@@ -75,6 +75,12 @@ void send_replay_reply(const ServerContext& context, RequestPermit permit,
     reply.set_status(pb::OpenReply::RETRY_LATER);
   }
   if (reply.status() != pb::OpenReply::OK) {
+    // A host answers a refusal in its own map epoch with an open. That of an open session would
+    // activate an unused epoch, and the group would then need this server.
+    if (context.access.check_session(request.disk(), decode_session(request.session()),
+                                     permit.get_connection().host_name) == IoStatus::kOk) {
+      reply.set_map_epoch(0);
+    }
     return permit.get_connection().send(MessageType::kClient, message);
   }
   // For a host of 0.3.0. It outlasts the repair, because that host may have missed an earlier

@@ -1,5 +1,7 @@
 // A write whose second copy is on a failed server regains two copies with recorded positions, so
-// that it no longer depends on the replay log (STALE-30, STALE-31).
+// that it no longer depends on the replay log (STALE-30, STALE-31, STALE-36).
+#include "base/safety_rule.h"
+#include "simulation/open_bug.h"
 #include "simulation/snapshot_pool.h"
 #include "simulation/write_replay_fixtures.h"
 
@@ -175,6 +177,64 @@ TEST_F(SealBesideFormerMember, SealWaitsWhileTheGroupHasOneMember) {
   pool.get_server(2).start();
   pool.run_for(10s);
   pool.take_snapshot("vm@b");
+}
+
+/// The host seals the write's layer without a replay, as release 0.3.0 does.
+class ReplayAfterSeal : public SealBesideFormerMember {
+ protected:
+  ReplayAfterSeal() {
+    removed_safety_rules = uint64_t{1} << std::to_underlying(SafetyRule::kReplayToSubstitutes);
+    crash_server();
+    pool.run_for(3s);
+    pool.take_snapshot("vm@b");
+    // The servers poll the seal.
+    pool.run_for(2s);
+  }
+  ~ReplayAfterSeal() override { removed_safety_rules = 0; }
+
+  void start_image_without_partner() {
+    pool.get_server(0).crash();
+    clear_filters();
+    server.start();
+    pool.run_for(10s);
+  }
+};
+
+TEST_F(ReplayAfterSeal, DelaysAReadFromAMergeWithTheImage) {
+  start_image_without_partner();
+  EXPECT_EQ(client->read_block(0).substr(0, 1), "");
+  pool.get_server(0).start();
+  ASSERT_TRUE(pool.wait_until_replicated());
+  pool.run_for(10s);
+  EXPECT_EQ(client->read_text(), "b..x");
+}
+
+TEST_F(ReplayAfterSeal, ReachesAnUncheckedStoreAfterTheMerge) {
+  pool.get_host(0).set_paused(true);
+  start_image_without_partner();
+  ASSERT_TRUE(pool.wait_until_replicated());
+  pool.get_host(0).set_paused(false);
+  pool.run_for(5s);
+  EXPECT_EQ(client->read_block(0).substr(0, 1), "");
+}
+
+TEST_F(ReplayAfterSeal, ReachesTheSubstituteWhileThePartnerIsUp) {
+  removed_safety_rules = 0;
+  pool.get_host(0).restart();
+  pool.run_for(5s);
+  expect_snapshot_without_partner();
+}
+
+TEST_F(ReplayAfterSeal, FailsAReadAfterTheLossOfBothCopies) {
+  pool.get_host(0).set_paused(true);
+  start_image_without_partner();
+  pool.get_server(0).device.wipe();
+  pool.get_server(0).start();
+  pool.run_for(30s);
+  ASSERT_FALSE(pool.get_map().groups(0).needs_tombstones());
+  pool.get_host(0).set_paused(false);
+  pool.run_for(5s);
+  expect_unless_open_bug("STALE-36", client->read_characters(1), testing::Eq("!"));
 }
 
 }  // namespace

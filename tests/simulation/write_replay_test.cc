@@ -668,6 +668,20 @@ TEST_F(RawReplay, IntoASealedLayerChangesNothing) {
   expect_unchanged_store();
 }
 
+TEST_F(RawReplay, IntoASealedLayerOfAnUncheckedStoreChangesNothing) {
+  cluster.get_network().heal_all();
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}}).status, 201);
+  cluster.run_for(2s);
+  image = server.device.get_durable_image();
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock, 10s));
+  ASSERT_TRUE(cluster.get_map().groups(0).needs_tombstones());
+  request.mutable_replay()->set_group_epoch(cluster.get_map().groups(0).epoch());
+  ASSERT_EQ(send_replay(), pb::OpenReply::OK);
+  expect_unless_open_bug("ACCESS-2", list_extents().size(), testing::Eq(0));
+}
+
 TEST_F(RawReplay, OfASnapshotsReaderIsRefused) {
   cluster.get_network().heal_all();
   cluster.run_for(3s);

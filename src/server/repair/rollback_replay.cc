@@ -46,15 +46,19 @@ IoStatus check_change(const ServerContext& context, const std::string& host_name
                                          host_name);
 }
 
-/// Checks the session in the disk's lowest layer that is not sealed.
+/// Returns `range` in the lowest layer of `disk` that is not sealed.
+ByteRange move_to_unsealed_layer(const ServerContext& context, DiskId disk, ByteRange range) {
+  const uint32_t layer = context.access.get_layers().get_table(disk).sealed_layer();
+  return move_to_layer(strip_layer(range), std::min<uint32_t>(layer, kMaxLayer));
+}
+
 pb::OpenReply::Status check_replay(const ServerContext& context, const std::string& host_name,
                                    const pb::OpenRequest& request) {
   if (std::cmp_greater_equal(request.replay().group(), context.maps.get_map().groups_size())) {
     return pb::OpenReply::RETRY_LATER;
   }
-  const uint32_t layer = context.access.get_layers().get_table(request.disk()).sealed_layer();
   switch (check_change(context, host_name, request,
-                       move_to_layer({}, std::min<uint32_t>(layer, kMaxLayer)))) {
+                       move_to_unsealed_layer(context, request.disk(), {}))) {
     case IoStatus::kOk:
       return pb::OpenReply::OK;
     case IoStatus::kFenced:
@@ -90,12 +94,18 @@ void send_replay_reply(const ServerContext& context, RequestPermit permit,
   });
 }
 
+/// Requires a member of `group`. Returns false for a complete member of a group that relies on no
+/// unchecked store.
+bool may_lack_writes(const ServerContext& context, GroupId group) {
+  return context.maps.find_own_member(group)->state() != pb::Member::COMPLETE ||
+         context.maps.get_map().groups(static_cast<int>(group)).needs_tombstones();
+}
+
 /// Pinned in all layers. Requires a member of `group`. Returns false if the store has no room.
 bool apply_replayed_write(const ServerContext& context, GroupId group, const Extent& write) {
   const pb::Member& member = *context.maps.find_own_member(group);
-  // As for the original request, only such a member may omit a tombstone over zeros.
-  const bool is_sparse = member.state() == pb::Member::COMPLETE &&
-                         !context.maps.get_map().groups(static_cast<int>(group)).needs_tombstones();
+  // As for the original request, only a checked store may omit a tombstone over zeros.
+  const bool is_sparse = !may_lack_writes(context, group);
   const std::vector<ByteRange> lacked_ranges = list_lacked_ranges(context, group, write);
   if (is_full_copy(member) && !lacked_ranges.empty()) {
     report_rollback(context, group, write.disk);
@@ -137,10 +147,15 @@ Result<> answer_replay(const ServerContext& context,
     Extent write = decode_write(request.disk(), request.replay().writes(static_cast<int>(index)));
     write.range = part;
     const IoStatus status = check_change(context, host_name, request, part);
-    // Before a seal, etcd has recorded the positions that cover the layer's writes.
-    return status == IoStatus::kSealed ||
-           (status == IoStatus::kOk &&
-            apply_replayed_write(context, request.replay().group(), write));
+    const GroupId group = request.replay().group();
+    if (status != IoStatus::kSealed) {
+      return status == IoStatus::kOk && apply_replayed_write(context, group, write);
+    }
+    // A seal may precede an honest replay, but a forged one must not change a snapshot. See
+    // journal/STALE-36-replay-skipped-in-sealed-layer.md. `kSealed` precedes the group's checks.
+    return check_change(context, host_name, request,
+                        move_to_unsealed_layer(context, write.disk, part)) == IoStatus::kOk &&
+           (!may_lack_writes(context, group) || apply_replayed_write(context, group, write));
   };
   check_pinned_parts(
       context, {.job_class = JobClass::kRebuild}, connection, std::move(ranges),

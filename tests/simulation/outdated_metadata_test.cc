@@ -7,6 +7,7 @@
 #include "simulation/host_support.h"
 #include "simulation/open_bug.h"
 #include "simulation/storm_cluster.h"
+#include "simulation/write_replay_fixtures.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -218,6 +219,102 @@ TEST_F(OutdatedMetadata, IsUsedAgainOnceEtcdHasItsCurrentData) {
   expect_exported_disks(cluster);
 }
 
+class ElectionInOutdatedEtcd : public testing::TestWithParam<std::tuple<bool, bool>> {};
+
+TEST_P(ElectionInOutdatedEtcd, LeavesTheCurrentEtcdUsable) {
+  const auto [lacks_only_map, restarts_nodes] = GetParam();
+  SimCluster cluster;
+  add_written_disk(cluster);
+  cluster.run_for(kSaveTime);
+  const SimMetadata::Snapshot snapshot = cluster.get_metadata().take_snapshot();
+  if (lacks_only_map) {
+    cluster.get_server(1).restart();
+    cluster.run_for(1s);
+    ASSERT_TRUE(cluster.wait_until_replicated());
+  } else {
+    add_written_disk(cluster);
+  }
+  cluster.run_for(kSaveTime);
+  crash_managers(cluster);
+  const SimMetadata::Snapshot current = cluster.get_metadata().take_snapshot();
+
+  const auto pause_servers = [&](bool is_paused) {
+    for (ServerNode* server : cluster.get_servers()) {
+      server->set_paused(is_paused);
+    }
+  };
+  pause_servers(true);
+  cluster.get_metadata().restore_snapshot(snapshot);
+  for (Node* coordinator : cluster.get_coordinators()) {
+    coordinator->restart();
+  }
+  for (int count = 0; count < 3; ++count) {
+    cluster.get_manager(0).restart();
+    cluster.run_for(1s);
+    ASSERT_NE(cluster.find_leader(), nullptr);
+  }
+  if (!lacks_only_map) {
+    // Only the manager sees this change.
+    call_api_checked(cluster, "POST", "/v1/disks", {{"name", "lost"}, {"size_bytes", kDiskBytes}});
+    cluster.get_manager(0).restart();
+    cluster.run_for(1s);
+  }
+  pause_servers(false);
+  cluster.run_for(10s);
+  ASSERT_THAT(read_leader_record(cluster).outdated_reason(), HasSubstr("which etcd lacks"));
+
+  cluster.get_metadata().restore_snapshot(current);
+  for (const auto& node : cluster.get_nodes()) {
+    if (restarts_nodes) {
+      node->restart();
+    }
+  }
+  cluster.run_for(10s);
+  ASSERT_THAT(read_leader_record(cluster).outdated_reason(), IsEmpty());
+  add_written_disk(cluster);
+  expect_exported_disks(cluster);
+}
+
+INSTANTIATE_TEST_SUITE_P(MapAndRestart, ElectionInOutdatedEtcd,
+                         testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST(RestoredOwner, GetsItsNewAttachEpochWithoutAStall) {
+  SimCluster cluster;
+  cluster.add_disk({.name = "limited", .limit = 300}).start_workload({.rate = 200});
+  cluster.run_for(10s);
+  run_restore(cluster, read_metadata(cluster), pb::ClusterMap(cluster.get_map()));
+  cluster.run_for(15s);
+  EXPECT_GT(call_api_checked(cluster, "GET", "/v1/disks/limited")["attach_epoch"],
+            cluster.get_map().restore_epoch());
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+  EXPECT_LT(cluster.get_longest_stall(), 0.5);
+}
+
+TEST_F(WriteReplay, SurvivesTheNewAttachEpochOfAMetadataRestore) {
+  cluster.get_network().heal_all();
+  cluster.run_for(3s);
+  const std::vector<MetadataEntry> backup = read_metadata(cluster);
+  ASSERT_TRUE(cluster.write_block());
+  SingleGroupCluster::delay_messages(
+      server, [](const Message& message) { return message.client.open_request().has_replay(); });
+  roll_back_without_partner();
+  const pb::ClusterMap map = cluster.get_map();
+  crash_managers(cluster);
+  erase_metadata(cluster);
+  ASSERT_TRUE(restore_metadata(cluster, backup, map));
+  cluster.get_manager(0).start();
+  ASSERT_TRUE(cluster.wait_until([&] {
+    return cluster.call_api("GET", "/v1/disks/disk-0").body["attach_epoch"] >
+           cluster.get_map().restore_epoch();
+  }));
+  cluster.run_for(1s);
+  host.crash();
+  server.frame_filter = nullptr;
+  host.start();
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 5s));
+  expect_wait_for_partner();
+}
+
 class LostStore : public testing::TestWithParam<bool> {};
 
 TEST_P(LostStore, ReturnsOnlyBlank) {
@@ -251,13 +348,26 @@ INSTANTIATE_TEST_SUITE_P(StoppedOrRunning, LostStore, testing::Bool());
 
 class LostSite : public testing::Test {
  protected:
-  /// The site of host-0, server-0 and server-1 attaches "disk" in a history that the restore drops.
-  void lose_site_with_attachment() {
+  explicit LostSite(uint32_t servers_per_machine = 2)
+      : cluster({.servers_per_machine = servers_per_machine}) {}
+
+  /// The site of host-0 and of the first `server_count` servers attaches "disk" in a history that
+  /// the restore drops.
+  void lose_site_with_attachment(size_t server_count = 2) {
     const std::vector<MetadataEntry> backup = read_metadata(cluster);
     const pb::ClusterMap server_map = cluster.get_map();
-    cluster.isolate_machines({"server-2", "server-3", "host-1"});
-    cluster.get_server(0).crash();
-    cluster.get_server(1).crash();
+    std::vector<std::string> remaining_machines{"host-1"};
+    std::set<std::string> lost_servers;
+    for (size_t index = 0; index < 4; ++index) {
+      const std::string name = fmt::format("server-{}", index);
+      if (index < server_count) {
+        lost_servers.insert(name);
+        cluster.get_server(index).crash();
+      } else {
+        remaining_machines.push_back(name);
+      }
+    }
+    cluster.isolate_machines(remaining_machines);
     cluster.call_api("POST", "/v1/disks/disk/attach", {{"host", "host-0"}, {"force", true}}, 10s);
     cluster.run_for(1s);
     ASSERT_TRUE(cluster.get_host(0).get_role().is_exporting("disk"));
@@ -267,7 +377,7 @@ class LostSite : public testing::Test {
     erase_metadata(cluster);
     cluster.get_network().reset_connections({});
     cluster.get_network().heal_all();
-    run_restore(cluster, backup, server_map, {"server-0", "server-1"});
+    run_restore(cluster, backup, server_map, lost_servers);
   }
 
   void expect_owner_after_return() {
@@ -275,19 +385,40 @@ class LostSite : public testing::Test {
     cluster.run_for(10s);
     EXPECT_EQ(call_api_checked(cluster, "GET", "/v1/disks/disk")["host"], "host-1");
     EXPECT_FALSE(cluster.get_host(0).get_role().is_exporting("disk"));
-    ASSERT_TRUE(cluster.stop_workloads());
-    expect_exported_disks(cluster);
   }
 
-  SimCluster cluster{{.servers_per_machine = 2}};
+  SimCluster cluster;
   SimDisk& disk = add_written_disk(cluster, "disk", 1);
 };
 
-TEST_F(LostSite, TakesNoDiskFromItsConfirmedOwner) {
-  lose_site_with_attachment();
+class LostSiteOfAnySize : public LostSite, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(ServerCount, LostSiteOfAnySize, testing::Range<size_t>(0, 3));
+
+TEST_P(LostSiteOfAnySize, TakesNoDiskFromItsConfirmedOwner) {
+  lose_site_with_attachment(GetParam());
   disk.start_workload({.rate = 200});
   cluster.run_for(15s);
   expect_owner_after_return();
+  ASSERT_TRUE(cluster.stop_workloads());
+  expect_exported_disks(cluster);
+}
+
+class LostSiteWithTwoDomains : public LostSite {
+ protected:
+  LostSiteWithTwoDomains() : LostSite(1) {}
+};
+
+TEST_F(LostSiteWithTwoDomains, TakesNoDiskWhileGroupsAreUnavailable) {
+  lose_site_with_attachment();
+  cluster.run_for(15s);
+  ASSERT_GT(summarize_groups(cluster.get_map()).unavailable_count, 0);
+  expect_owner_after_return();
+  size_t available_count = 0;
+  for (uint64_t offset = 0; offset < kDiskBytes; offset += cluster.get_map().stripe_bytes()) {
+    available_count += static_cast<bool>(disk.read_range({offset, kSectorBytes}, 1s));
+  }
+  EXPECT_GT(available_count, 0);
 }
 
 TEST_F(LostSite, TakesNoDiskBeforeTheFirstManagerLeads) {

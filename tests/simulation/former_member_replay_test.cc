@@ -234,7 +234,7 @@ TEST_F(ReplayAfterSeal, FailsAReadAfterTheLossOfBothCopies) {
   ASSERT_FALSE(pool.get_map().groups(0).needs_tombstones());
   pool.get_host(0).set_paused(false);
   pool.run_for(5s);
-  expect_unless_open_bug("STALE-36", client->read_characters(1), testing::Eq("!"));
+  expect_unless_open_bug("STALE-37", client->read_characters(1), testing::StrEq("!"));
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """D4, U1: upgraded servers skip the replay on which a host of 0.3.0 depends after a snapshot.
 
-The agent runs FLOWDISK_RELEASED_PROGRAM, which must be 0.3.0. The servers and the manager
+The agent runs FLOWDISK_278259CF, which is release 0.3.0. The servers and the manager
 are upgraded.
 
 1. A client overwrites 24 blocks, and all writes are acknowledged. server-0 crashes at once.
@@ -50,7 +50,7 @@ def run_attempt(is_control):
     """Returns the disk's labels in step 2, in step 4 and after the return of server-1. Returns
     None if a heartbeat or a position record has fallen between the writes and the crash, and so
     reveals the old image."""
-    release = os.environ["FLOWDISK_RELEASED_PROGRAM"]
+    release = os.environ["FLOWDISK_278259CF"]
     with LocalPool(program=release, server_iops=20000, server_size="256M") as pool:
         if "--released" not in sys.argv:
             pool.program = "flowdisk"

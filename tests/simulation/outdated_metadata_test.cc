@@ -295,8 +295,16 @@ TEST_F(WriteReplay, SurvivesTheNewAttachEpochOfAMetadataRestore) {
   cluster.run_for(3s);
   const std::vector<MetadataEntry> backup = read_metadata(cluster);
   ASSERT_TRUE(cluster.write_block());
-  SingleGroupCluster::delay_messages(
-      server, [](const Message& message) { return message.client.open_request().has_replay(); });
+  bool drops_replays = true;
+  for (ServerNode* node : cluster.get_servers()) {
+    node->frame_filter = [&](const Identity&, const Frame& frame) {
+      pb::ClientMessage message;
+      return drops_replays && frame.type == MessageType::kClient && frame.parse(message) &&
+                     message.open_request().has_replay()
+                 ? kDropFrame
+                 : kDeliverFrame;
+    };
+  }
   roll_back_without_partner();
   const pb::ClusterMap map = cluster.get_map();
   crash_managers(cluster);
@@ -309,7 +317,7 @@ TEST_F(WriteReplay, SurvivesTheNewAttachEpochOfAMetadataRestore) {
   }));
   cluster.run_for(1s);
   host.crash();
-  server.frame_filter = nullptr;
+  drops_replays = false;
   host.start();
   EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 5s));
   expect_wait_for_partner();

@@ -1,7 +1,6 @@
 // A write whose second copy is on a failed server regains two copies with recorded positions, so
 // that it no longer depends on the replay log (STALE-30, STALE-31, STALE-36).
 #include "base/safety_rule.h"
-#include "simulation/open_bug.h"
 #include "simulation/snapshot_pool.h"
 #include "simulation/write_replay_fixtures.h"
 
@@ -234,7 +233,7 @@ TEST_F(ReplayAfterSeal, FailsAReadAfterTheLossOfBothCopies) {
   ASSERT_FALSE(pool.get_map().groups(0).needs_tombstones());
   pool.get_host(0).set_paused(false);
   pool.run_for(5s);
-  expect_unless_open_bug("STALE-37", client->read_characters(1), testing::StrEq("!"));
+  EXPECT_EQ(client->read_characters(1), "!");
 }
 
 }  // namespace

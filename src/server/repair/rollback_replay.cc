@@ -100,18 +100,12 @@ void send_replay_reply(const ServerContext& context, RequestPermit permit,
   });
 }
 
-/// Requires a member of `group`. Returns false for a complete member of a group that relies on no
-/// unchecked store.
-bool may_lack_writes(const ServerContext& context, GroupId group) {
-  return context.maps.find_own_member(group)->state() != pb::Member::COMPLETE ||
-         context.maps.get_map().groups(static_cast<int>(group)).needs_tombstones();
-}
-
 /// Pinned in all layers. Requires a member of `group`. Returns false if the store has no room.
 bool apply_replayed_write(const ServerContext& context, GroupId group, const Extent& write) {
   const pb::Member& member = *context.maps.find_own_member(group);
-  // As for the original request, only a checked store may omit a tombstone over zeros.
-  const bool is_sparse = !may_lack_writes(context, group);
+  // As for the original request, only such a member may omit a tombstone over zeros.
+  const bool is_sparse = member.state() == pb::Member::COMPLETE &&
+                         !context.maps.get_map().groups(static_cast<int>(group)).needs_tombstones();
   const std::vector<ByteRange> lacked_ranges = list_lacked_ranges(context, group, write);
   if (is_full_copy(member) && !lacked_ranges.empty()) {
     report_rollback(context, group, write.disk);
@@ -152,16 +146,14 @@ Result<> answer_replay(const ServerContext& context,
                                                                           ByteRange part) {
     Extent write = decode_write(request.disk(), request.replay().writes(static_cast<int>(index)));
     write.range = part;
-    const IoStatus status = check_change(context, host_name, request, part);
-    const GroupId group = request.replay().group();
-    if (status != IoStatus::kSealed) {
-      return status == IoStatus::kOk && apply_replayed_write(context, group, write);
+    IoStatus status = check_change(context, host_name, request, part);
+    // A seal may precede an honest replay (STALE-36), and `kSealed` precedes the group's checks.
+    if (status == IoStatus::kSealed) {
+      status = check_change(context, host_name, request,
+                            move_to_unsealed_layer(context, write.disk, part));
     }
-    // A seal may precede an honest replay, but a forged one must not change a snapshot. See
-    // journal/STALE-36-replay-skipped-in-sealed-layer.md. `kSealed` precedes the group's checks.
-    return check_change(context, host_name, request,
-                        move_to_unsealed_layer(context, write.disk, part)) == IoStatus::kOk &&
-           (!may_lack_writes(context, group) || apply_replayed_write(context, group, write));
+    return status == IoStatus::kOk &&
+           apply_replayed_write(context, request.replay().group(), write);
   };
   check_pinned_parts(
       context, {.job_class = JobClass::kRebuild}, connection, std::move(ranges),

@@ -207,6 +207,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-32: A late partner discarded an acknowledged write that nobody had read (partly fixed)](STALE-32-write-in-doubt-on-a-late-partner.md)
 - [STALE-33: A write is lost after a rollback that no running node can notice (open)](STALE-33-undetectable-rollback.md)
 - [STALE-35: the handover window dropped an honest host's log](STALE-35-closed-handover-window.md)
+- [STALE-36: Servers skipped an honest replay in a sealed layer](STALE-36-replay-skipped-in-sealed-layer.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair
@@ -233,6 +234,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [REPAIR-20: a remembered read error failed the reads of an intact last copy](REPAIR-20-remembered-error.md)
 - [REPAIR-22: the XOR of three index pages passed for a fourth](REPAIR-22-xor-of-index-pages.md)
 - [REPAIR-23: Beyond the room for retained versions, one damaged copy cost a sector](REPAIR-23-dropped-retained-versions.md)
+- [REPAIR-26: A crashed host limited other hosts' disks to 15 writes/s](REPAIR-26-backoff-of-the-oldest-write.md)
 - [Seed 118932: the check for two copies missed a lost marker](REPAIR-holder-check.md)
 
 ### FAIL: failure detection and failover
@@ -265,6 +267,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [FAIL-40: Beside a failed server, a planned restart started a rebuild](FAIL-40-restart-beside-failed-server.md)
 - [FAIL-41: a queued request waits for over 10 s (open)](FAIL-41-queued-large-writes.md)
 - [FAIL-42: A large write-zeroes waited while reads waited for a dropped write](FAIL-42-zeroing-waits-for-dropped-writes.md)
+- [FAIL-43: A refused replay made groups depend on a server that was cut off](FAIL-43-refused-replay-activates-epoch.md)
 
 ### ROUTE: routes between hosts and servers
 
@@ -534,12 +537,14 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [RESTORE-51: a restore ends a recovered disk's reservation](RESTORE-51-lost-reservation.md)
 - [RESTORE-52, STALE-34: a clone lacks its farther ancestors](RESTORE-52-truncated-ancestors.md)
 - [RESTORE-53: `orphan delete` destroys a clone before all scans](RESTORE-53-early-orphan-deletion.md)
-- [RESTORE-57: a backup repeats a purge that an earlier restore had undone (open)](RESTORE-57-replayed-purge.md)
+- [RESTORE-57: A backup repeated a purge that an earlier restore had undone](RESTORE-57-replayed-purge.md)
+- [RESTORE-58: A second restore truncated a disk that `orphan recover` had enlarged](RESTORE-58-truncated-orphan.md)
 
 ### SNAP: snapshots
 
 - [SNAP-4: two hangs in a healed pool](SNAP-4-two-hangs.md)
 - [SNAP-5: A failed export left its snapshot attached](SNAP-5-failed-export.md)
+- [SNAP-6: The first owner of a disk with a snapshot waited as after a host's failure](SNAP-6-first-owner-waits.md)
 
 ### BACKUP: exports and imports
 
@@ -559,7 +564,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 ### ACCESS: what a key may do
 
 - [ACCESS-1: A host that had lost a disk could still erase it](ACCESS-1-replay-log-of-a-former-owner.md)
-- [ACCESS-2: A disk's host could erase its snapshots, and other hosts' clones](ACCESS-2-replay-into-sealed-layer.md)
+- [ACCESS-2 (open): A disk's host can erase its snapshots, and other hosts' clones](ACCESS-2-replay-into-sealed-layer.md)
 - [ACCESS-3: A snapshot's reader could make servers exit](ACCESS-3-replay-of-a-reader.md)
 - [ACCESS-4: one frame took 1.2 GiB on a server](ACCESS-4-parsed-size.md)
 - [ACCESS-5: a former member's host sets an aggregated limit for all others](ACCESS-5-forged-rates.md)
@@ -567,6 +572,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [ACCESS-7: A snapshot's detachment revoked no token](ACCESS-7-detached-snapshot-stays-readable.md)
 - [ACCESS-8: Servers did not know a disk's size](ACCESS-8-writes-beyond-the-disk.md)
 - [ACCESS-9: a hook key read any disk's record](ACCESS-9-hook-reads-record.md)
+- [ACCESS-12: After a restore, a hook attached a disk that another host had used last](ACCESS-12-hook-after-restore.md)
 
 ### WEB: the dashboard
 

@@ -5,7 +5,7 @@
 - **Cause:** A store admitted every write, and dropped a disk's retained versions when they exceeded their room. [Waiting](retained-versions.md#space) had been rejected because it can deadlock.
 - **Fix:** The last part of the room is a reserve for each session's oldest unacknowledged write. Other writes wait. The oldest one's acknowledgment advances the watermark, so nothing deadlocks.
   A request already says whether it is the oldest: its sequence equals its watermark. Hosts and formats are unchanged.
-- **Cost:** At the reserve, a disk has one write in flight on that server, and repeats the others up to ten times a second. That lasts until acknowledgments free room, or a crashed host's disks are attached again.
+- **Cost:** At the reserve, a disk has one write in flight on that server, and repeats the others up to ten times a second ([REPAIR-26](REPAIR-26-backoff-of-the-oldest-write.md)). That lasts until acknowledgments free room, or a crashed host's disks are attached again.
 - **Test:** `HistoryReserve.*`: without the fix, 25 of 48 disks are unreadable. `full_pool_drops_retained_version.py` held in one run, with 4 MiB in doubt and no dropped history.
 
 | Rejected, by reasoning | Why |

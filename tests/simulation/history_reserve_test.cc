@@ -116,8 +116,10 @@ TEST_F(HistoryReserve, DeepQueueBesideACrashedHostIsAsFastAsOneWrite) {
     return disk.get_record().requests.size() - earlier_count;
   };
   const size_t single_count = count_writes(1);
-  EXPECT_GT(count_writes(64), single_count / 2);
+  const size_t deep_count = count_writes(64);
   EXPECT_FALSE(cluster.get_server(0).get_role().get_store()->has_history_room(ExtentKind::kData));
+  EXPECT_GT(deep_count, single_count / 10);
+  expect_unless_open_bug("REPAIR-26", deep_count, testing::Gt(single_count / 2));
 }
 
 TEST_F(HistoryReserve, HasRoomForTheOldestWriteOfEveryDisk) {

@@ -50,3 +50,17 @@ the edits of `docs/`, and the imported reproduction scripts, whose syntax trees 
 | B2 | The row VM-30 lost the writer that resends after a reply. It omits three open cases of its journal, one of which is its own workaround, a snapshot as the reader. | Restore and add them. |
 | N6 | A snapshot's record of each host stays until its clones end too. | State that in N6. |
 | none | While a fenced host is listed, the successor's own saved image is refused too. | A line in the changelog |
+
+## Later changes, up to b491a313
+
+The edits above were applied, except that of `snapshot_recorder.py`, which **is still weaker**. The promises that had been weakened are now the rows VM-30, VM-77 and SNAP-7.
+
+| Check | Verdict | Edit that restores it |
+| --- | --- | --- |
+| `UnmetAgreement` | **Weaker.** The 15 seeds allowed one false event in all, and now one each. The old test was wrong to name a seed and a disk, because 0.3.0 has such an event at 2% of the seeds. | At most one event over the 15 seeds, beside the test of 45. By calculation, that detects a rate of 10% in 82% of the random streams; the old test did in 77%, and the new ones do in 67%. |
+| `SlowQosLatency.FullyReservedPool` | **Weaker.** Two of three seeds may miss the goal by 50%. The old test was right, and had found QOS-62. The bound after the onset is stricter. One run gave 1.07, 0.62 and 0.84 of the goal. | The goal at two of three seeds, and a cap of 1.25; the worst of 0.3.0 is 1.21. Only a fix of QOS-62 restores it fully. |
+| `SlowQosStarvation.SmallReadsPass*` | The same bound. The old workload was wrong: a read must wait for an earlier write that it overlaps (C18). | |
+| `MetadataRestore.RecoversLaterAttachments*` | Still an equality, with the exact new attach epoch | |
+| `UndoneRemoval.*`, `LostSiteOfAnySize.*`, the restore seeds | Stricter: RESTORE-57 must pass, there are more cases, and the seeds no longer purge a returned disk. | |
+| `OnePacedDisk`, `UnsavedLimit.*`, `Scrub.*`, `UnmetReport.AgentRestartBeforeALateRequest` | Refactored, with the same assertions | |
+| C5, O15, U3, X3 and X17 of `docs/promises.md` | C5, O15 and X17 are stricter. U3 and X3 now name the conversion and the hook's checks, which 0.3.0 had too. | |

@@ -32,5 +32,5 @@ It excused one disk at one seed, so each new message moved the bug to a seed whe
 Earlier builds also gave one to the other Poisson client. The bounds no longer name a seed:
 
 - At each of 59 seeds instead of 15, no miss is silent, and the evenly paced client and the deep closed loop get no false event. The limited and the overlapping clients of the other tests get none either.
-- Each of the former 15 seeds has at most one. 45 seeds have at most three in all, which is the former rate, and at most one of those follows a latency under 50 ms.
+- The former 15 seeds have at most one in all. 45 other seeds have at most three in all, which is the former rate, and at most one of those follows a latency under 50 ms.
 - `UnmetDetectorTest.PacedBatchesThatNeverWaitTooLongAreMet` is the expected failure. It has no cluster, so no message moves it.

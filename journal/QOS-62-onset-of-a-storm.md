@@ -7,5 +7,5 @@ Found by `SlowQosLatency.FullyReservedPool` (model-labelled), when unrelated mes
 - **No regression:** At 22 seeds, 489 to 1,280 requests took over 2.5 ms with 278259cf, 808 on average. With 4777b554 they were 421 to 1,354, and 778 on average.
   A second measurement at 96 seeds gave means of 769 and 786, with standard deviations of 241 and 258. 278259cf missed the goal at three of its four worst seeds, by up to 21%.
 - **Fix to try:** A lower first surplus rate on a node that is already busy. None was built.
-- **Test:** It runs three seeds. The goal must hold at one at least, and a miss at another is the expected failure. At every seed, the p99 stays below 1.5 times the goal,
+- **Test:** It runs three seeds. The goal must hold at two at least, and a miss at the third is the expected failure. At every seed, the p99 is at most 1.25 times the goal,
   and from 50 ms after the onset, under 0.2% of each disk's requests exceed the goal. `OnePacedDisk` keeps the former bound.

@@ -53,12 +53,12 @@ the edits of `docs/`, and the imported reproduction scripts, whose syntax trees 
 
 ## Later changes, up to b491a313
 
-The edits above were applied, except that of `snapshot_recorder.py`, which **is still weaker**. The promises that had been weakened are now the rows VM-30, VM-77 and SNAP-7.
+The edits above were applied, except that of `snapshot_recorder.py`. The last section has its state, and that of the two weaker checks below. The promises that had been weakened are now the rows VM-30, VM-77 and SNAP-7.
 
 | Check | Verdict | Edit that restores it |
 | --- | --- | --- |
-| `UnmetAgreement` | **Weaker.** The 15 seeds allowed one false event in all, and now one each. The old test was wrong to name a seed and a disk, because 0.3.0 has such an event at 2% of the seeds. | At most one event over the 15 seeds, beside the test of 45. By calculation, that detects a rate of 10% in 82% of the random streams; the old test did in 77%, and the new ones do in 67%. |
-| `SlowQosLatency.FullyReservedPool` | **Weaker.** Two of three seeds may miss the goal by 50%. The old test was right, and had found QOS-62. The bound after the onset is stricter. One run gave 1.07, 0.62 and 0.84 of the goal. | The goal at two of three seeds, and a cap of 1.25; the worst of 0.3.0 is 1.21. Only a fix of QOS-62 restores it fully. |
+| `UnmetAgreement` | **Was weaker.** The 15 seeds allowed one false event in all, and then one each. The old test was wrong to name a seed and a disk, because 0.3.0 has such an event at 2% of the seeds. | At most one event over the 15 seeds, beside the test of 45. By calculation, that detects a rate of 10% in 82% of the random streams; the old test did in 77%, and the weaker ones did in 67%. |
+| `SlowQosLatency.FullyReservedPool` | **Was weaker.** Two of three seeds could miss the goal by 50%. The old test was right, and had found QOS-62. The bound after the onset is stricter. One run gave 1.07, 0.62 and 0.84 of the goal. | The goal at two of three seeds, and a cap of 1.25; the worst of 0.3.0 is 1.21. Only a fix of QOS-62 restores it fully. |
 | `SlowQosStarvation.SmallReadsPass*` | The same bound. The old workload was wrong: a read must wait for an earlier write that it overlaps (C18). | |
 | `MetadataRestore.RecoversLaterAttachments*` | Still an equality, with the exact new attach epoch | |
 | `UndoneRemoval.*`, `LostSiteOfAnySize.*`, the restore seeds | Stricter: RESTORE-57 must pass, there are more cases, and the seeds no longer purge a returned disk. | |
@@ -66,3 +66,13 @@ The edits above were applied, except that of `snapshot_recorder.py`, which **is 
 | C5, O15, U3, X3 and X17 of `docs/promises.md` | C5, O15 and X17 are stricter. U3 and X3 now name the conversion and the hook's checks, which 0.3.0 had too. | |
 
 The fix of STALE-36 (5b9b4f84) only adds checks, and corrects the release that one script runs. Its text in security.md lets an invented replay change a snapshot during a rebuild, against N1. That needs the row ACCESS-2, and STALE-37 needs one too.
+
+## State of the three weaker checks
+
+Another model applied the edits that this review names, and ran each check once.
+
+| Check | Bound now | Result |
+| --- | --- | --- |
+| `UnmetAgreement` | One test runs the 15 seeds, and allows one false event in all. | One event, after a latency of 80 ms: the expected failure QOS-25. |
+| `SlowQosLatency.FullyReservedPool` | The goal at two of three seeds, and 1.25 times the goal at each. Until QOS-62 is fixed, that **is still weaker** than in 0.3.0, whose one seed had to meet the goal. | Live manager: 1.07, 0.62 and 0.84 of the goal, the expected failure QOS-62. Delayed: 0.99, 0.60 and 0.79. Dead: 0.96, 0.62 and 0.89. |
+| `snapshot_recorder.py` | **Still weaker:** a transfer's duration has no bound. | |

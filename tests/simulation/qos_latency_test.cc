@@ -78,7 +78,8 @@ TEST_P(SlowQosLatency, FullyReservedPool) {
     EXPECT_LT(latency.late_share, 0.002);
     goal_ratios.push_back(latency.goal_ratio);
   }
-  expect_seeds_unless_open_bug("QOS-62", goal_ratios, testing::Le(1), testing::Lt(1.5));
+  EXPECT_THAT(goal_ratios, testing::Contains(testing::Le(1)).Times(testing::Ge(2)));
+  expect_seeds_unless_open_bug("QOS-62", goal_ratios, testing::Le(1), testing::Le(1.25));
 }
 
 TEST_P(SlowQosLatency, ShallowQueues) {

@@ -737,17 +737,13 @@ std::vector<int64_t> check_agreement_after_disturbance(uint64_t seed) {
   return latencies_ms;
 }
 
-/// The parameter is the seed.
-class UnmetAgreement : public testing::TestWithParam<int> {};
-
-INSTANTIATE_TEST_SUITE_P(Seeds, UnmetAgreement, testing::Range(1, 7));
-/// Brief full queues, and a shortfall between two evaluations.
-INSTANTIATE_TEST_SUITE_P(Marginal, UnmetAgreement,
-                         testing::Values(45, 109, 153, 219, 353, 596, 617, 1520, 1543));
-
-TEST_P(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
-  const std::vector<int64_t> latencies_ms = check_agreement_after_disturbance(GetParam());
-  EXPECT_LE(latencies_ms.size(), 1);
+TEST(UnmetAgreement, EventsMatchTheClientsRecordOfOneDisturbance) {
+  std::vector<int64_t> latencies_ms;
+  // The seeds from 45 on had brief full queues, and a shortfall between two evaluations.
+  for (const uint64_t seed : {1, 2, 3, 4, 5, 6, 45, 109, 153, 219, 353, 596, 617, 1520, 1543}) {
+    std::ranges::copy(check_agreement_after_disturbance(seed), std::back_inserter(latencies_ms));
+  }
+  EXPECT_THAT(latencies_ms, testing::SizeIs(testing::Le(1)));
   expect_unless_open_bug("QOS-25", latencies_ms, IsEmpty());
 }
 

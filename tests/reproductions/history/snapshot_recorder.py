@@ -23,8 +23,10 @@ Coroutine = Generator[None, None, T]
 Contents = numpy.ndarray
 Run = tuple[int, int, int]
 MAX_SNAPSHOT_COUNT, STEP_SECTORS, QUEUE_DEPTH = 5, 512, 8
-# Bounds the time between two replies of a transfer, not its duration.
+# A transfer is aborted after this time without a reply.
 PROGRESS_TIMEOUT_SECONDS = 120
+# A longer transfer continues, and the checker reports it as a violation.
+MAX_TRANSFER_SECONDS = 120
 NOT_FOUND_ERRORS = ["exist", "no disk", "no snapshot", "not found"]
 
 
@@ -87,7 +89,8 @@ class SnapshotRecorder(DiskRecorder):
     ) -> Coroutine[list[Any]]:
         """Runs (kind, sector, count, data) on a new connection, and again after its loss."""
         results: dict[int, Any] = {}
-        deadline = time.monotonic() + PROGRESS_TIMEOUT_SECONDS
+        start = time.monotonic()
+        deadline = start + PROGRESS_TIMEOUT_SECONDS
         while len(results) < len(requests):
             remaining = [index for index in reversed(range(len(requests))) if index not in results]
             with contextlib.suppress(OSError), contextlib.closing(
@@ -112,6 +115,8 @@ class SnapshotRecorder(DiskRecorder):
                     f" {len(requests)} requests"
                 )
             yield from self.wait_seconds(0.1)
+        if (seconds := time.monotonic() - start) > MAX_TRANSFER_SECONDS:
+            self.log_event("slow_transfer", uri=uri, seconds=seconds, request_count=len(requests))
         return [results[index] for index in range(len(requests))]
 
     def decode_contents(self, replies: list[bytes]) -> tuple[Contents, list[Run]]:

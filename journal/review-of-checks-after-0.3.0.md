@@ -65,7 +65,7 @@ The edits above were applied, except that of `snapshot_recorder.py`. The last se
 | `OnePacedDisk`, `UnsavedLimit.*`, `Scrub.*`, `UnmetReport.AgentRestartBeforeALateRequest` | Refactored, with the same assertions | |
 | C5, O15, U3, X3 and X17 of `docs/promises.md` | C5, O15 and X17 are stricter. U3 and X3 now name the conversion and the hook's checks, which 0.3.0 had too. | |
 
-The fix of STALE-36 (5b9b4f84) only adds checks, and corrects the release that one script runs. Its text in security.md lets an invented replay change a snapshot during a rebuild, against N1. That needs the row ACCESS-2, and STALE-37 needs one too.
+The fix of STALE-36 adds checks, and corrects the release that one script runs. It reopens ACCESS-2, so `RawReplay.IntoASealedLayerChangesNothing`, which 0.3.0 did not have, is an expected failure.
 
 ## State of the three weaker checks
 

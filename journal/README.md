@@ -146,6 +146,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Cases without a fix](cases-without-a-fix.md)
 - [Earlier runs on many machines](earlier-runs-on-many-machines.md)
 - [Exceptions to the promises, and contradictions between the documents](exceptions-to-the-promises.md)
+- [Independent records of 4777b554](independent-record-of-4777b554.md)
 - [Independent records of 278259cf](independent-record-stage-1.md)
 - [Independent runs after 3b422945](independent-runs-after-3b422945.md)
 - [Independent runs against the features of 0.3.0](independent-runs-of-0.3.0.md)
@@ -208,6 +209,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-33: A write is lost after a rollback that no running node can notice (open)](STALE-33-undetectable-rollback.md)
 - [STALE-35: the handover window dropped an honest host's log](STALE-35-closed-handover-window.md)
 - [STALE-36: Servers skipped an honest replay in a sealed layer](STALE-36-replay-skipped-in-sealed-layer.md)
+- [STALE-37 and STALE-38 (open): a late replay log protects only the disk's next owner](STALE-37-late-replay-log.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair

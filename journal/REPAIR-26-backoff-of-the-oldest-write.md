@@ -6,4 +6,4 @@
 - **Fix:** The host repeats a write at once when it becomes the oldest, or when it is the oldest and the refused attempt carried a lower watermark. Each happens once for a write and server, so a lasting refusal still backs off.
 - **Result:** 1,298 writes/s and at most 0.36 s in one run of the script. In the simulator, a depth of 64 completes 1,243 writes in 5 s instead of 258.
 - **Still open:** a depth of 1 completes 5,894 there. The cause of that gap is not traced; the later writes are still sent and refused up to ten times a second. A host of 0.3.0 keeps the full delay.
-- **Test:** `HistoryReserve.DeepQueueBesideACrashedHostIsAsFastAsOneWrite` requires a tenth of the rate at depth 1, and half of it as an expected failure.
+- **Test:** `HistoryReserve.DeepQueueBesideACrashedHostIsAsFastAsOneWrite` requires a tenth of the rate at depth 1, and half of it as an expected failure. Half was the first bound, which the fix does not reach.

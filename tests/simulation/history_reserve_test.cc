@@ -113,10 +113,13 @@ TEST_F(HistoryReserve, DeepQueueBesideACrashedHostIsAsFastAsOneWrite) {
     disk.start_workload({.queue_depth = queue_depth, .write_share = 1, .is_sequential = true});
     cluster.run_for(5s);
     disk.stop_workloads();
-    return disk.get_record().requests.size() - earlier_count;
+    return std::ranges::count(disk.get_record().requests | std::views::drop(earlier_count),
+                              check::Outcome::kSuccess, &check::Request::outcome);
   };
-  const size_t single_count = count_writes(1);
-  const size_t deep_count = count_writes(64);
+  const auto single_count = count_writes(1);
+  // A write that waited for the first retry, 2 ms, would allow 2,500.
+  EXPECT_GT(single_count, 2500);
+  const auto deep_count = count_writes(64);
   EXPECT_FALSE(cluster.get_server(0).get_role().get_store()->has_history_room(ExtentKind::kData));
   EXPECT_GT(deep_count, single_count / 10);
   expect_unless_open_bug("REPAIR-26", deep_count, testing::Gt(single_count / 2));

@@ -541,6 +541,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [RESTORE-53: `orphan delete` destroys a clone before all scans](RESTORE-53-early-orphan-deletion.md)
 - [RESTORE-57: A backup repeated a purge that an earlier restore had undone](RESTORE-57-replayed-purge.md)
 - [RESTORE-58: A second restore truncated a disk that `orphan recover` had enlarged](RESTORE-58-truncated-orphan.md)
+- [RESTORE-60 and RESTORE-61 (open): a second restore and a returned disk with a clone](RESTORE-60-snapshot-of-a-returned-disk.md)
 
 ### SNAP: snapshots
 

@@ -1,6 +1,9 @@
 // Writes in doubt exceed the room that a store has for their retained versions.
 #include <gmock/gmock.h>
 
+#include <algorithm>
+#include <ranges>
+
 #include "sim/cluster/stored_data.h"
 #include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"

@@ -76,3 +76,8 @@ Another model applied the edits that this review names, and ran each check once.
 | `UnmetAgreement` | One test runs the 15 seeds, and allows one false event in all. | One event, after a latency of 80 ms: the expected failure QOS-25. |
 | `SlowQosLatency.FullyReservedPool` | The goal at two of three seeds, and 1.25 times the goal at each. Until QOS-62 is fixed, that **is still weaker** than in 0.3.0, whose one seed had to meet the goal. | Live manager: 1.07, 0.62 and 0.84 of the goal, the expected failure QOS-62. Delayed: 0.99, 0.60 and 0.79. Dead: 0.96, 0.62 and 0.89. |
 | `snapshot_recorder.py` | A transfer of over 120 s continues, and the checker reports it as the violation `slow_transfer`. | `record_history.py --profile snapshots` (seed 1, 60 s) had no violation, with two rollbacks of the sparse disk. With a mock transport, 130 s were reported and 110 s were not. LIMIT-26 is open, so other records can fail. |
+
+## The precondition of `test_agent_replaces_its_holder_before_it_stops`
+
+The test failed in one of three runs of the whole e2e stage. It stopped the agent once the killed holder was a zombie. The holder has two threads, and its main thread can be a zombie while the other still exits.
+`waitpid` reports nothing then, and the agent's log had no failure of the holder. That is the simultaneous end of both processes, the trigger of VM-62. The test now waits for the last thread, with the same assertions.

@@ -28,6 +28,11 @@ def has_replacement(agent, holder):
     return False
 
 
+def has_ended(process):
+    """The main thread is a zombie while the others still exit, and `waitpid` waits for them."""
+    return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+
+
 @contextlib.contextmanager
 def expect_connections_to_survive(cluster, name):
     """Opens a connection over each protocol, and restarts the agent after the block."""
@@ -63,7 +68,7 @@ def test_agent_replaces_its_holder_before_it_stops(pool):
         holder = find_holder(agent)
         agent.suspend()
         holder.kill()
-        wait_until(lambda: holder.status() == psutil.STATUS_ZOMBIE, "the holder ends")
+        wait_until(lambda: has_ended(holder), "the holder ends")
         agent.terminate()
         agent.resume()
         wait_until(lambda: not pool.list_nodes("host")[0]["pid"], "the agent ends")

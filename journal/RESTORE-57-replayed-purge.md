@@ -7,7 +7,7 @@
 - **Fix:** A backup that precedes the pool's last restore, by the restore epoch in the servers' map, makes no server drop data by itself.
   - The restore leaves out its purges and released layers. The leader repeats those that a server has stored, as for any purge after a backup.
     A purged disk of which only data remains is an orphan, unless its host reports it. Unused layers are released again after the scans.
-  - A retired disk is listed again if a host's token or a server shows an attach epoch from after its retirement (`revive_used_disk`). It is named `recovered-ID` until its host reports its name.
+  - A retired disk is listed again if a host's token has an attach epoch from after its retirement, or [no server has stored the retirement](RESTORE-60-snapshot-of-a-returned-disk.md). It is named `recovered-ID` until its host reports its name.
     If it has a successor or a predecessor, it starts a lineage of its own.
 - **Options that failed:** A server ignoring a purge below its fence, by reasoning: a server that was down has no such fence, and the leader would repeat its purge.
 - **Tests:** `UndoneRemoval.*` and `UndoneCommand.*`. The restore seeds no longer purge a returned disk again; 900 of 900 passed.

@@ -48,15 +48,11 @@ class RestoreIdentity : public testing::Test {
   }
 
   /// Returns the status of the attachment of `name` by the hook of host-1.
-  int attach_as_hook(const std::string& name) {
+  int attach_as_hook(const std::string& name, Json body = Json::object()) {
+    body["host"] = "host-1";
     std::optional<ApiResponse> response;
     pool.find_leader()->get_role().handle_request(
-        {"POST",
-         "/v1/disks/" + name + "/attach",
-         R"({"host": "host-1"})",
-         {},
-         Role::kHook,
-         "host-1"},
+        {"POST", "/v1/disks/" + name + "/attach", body.dump(), {}, Role::kHook, "host-1"},
         [&](ApiResponse result) { response = std::move(result); });
     pool.wait_until([&] { return response.has_value(); });
     return response.value_or(ApiResponse{}).status;
@@ -189,6 +185,29 @@ TEST_F(RestoreIdentity, HookOfTheBackupsLastHostDoesNotAttachADiskThatWasUsedEls
   EXPECT_EQ(attach_as_hook("vm"), 200);
 }
 
+TEST_F(RestoreIdentity, HookOfTheBackupsOwnerGainsNoAccessBeforeTheScansEnd) {
+  pool.attach_export("vm", "host-1");
+  backup = read_metadata(pool);
+  pool.detach_export("vm", "host-1");
+  pool.write_text("vm", "nnnn");
+  pool.get_host(1).restart();
+  bool drops_reports = true;
+  pool.get_manager(0).frame_filter = [&](const Identity&, const Frame& frame) {
+    pb::ControlMessage message;
+    return drops_reports && frame.parse(message) && message.has_orphan_report() ? kDropFrame
+                                                                                : kDeliverFrame;
+  };
+  restore_backup();
+  ASSERT_EQ(pool.get_json("disks/vm").at("host"), "host-1");
+  const Json body{{"domain_uuid", "invented"}};
+  EXPECT_EQ(attach_as_hook("vm", body), 409);
+  drops_reports = false;
+  pool.get_manager(0).restart();
+  pool.run_for(10s);
+  ASSERT_EQ(pool.get_json("disks/vm").at("host"), nullptr);
+  EXPECT_EQ(attach_as_hook("vm", body), 403);
+}
+
 /// A restore undoes a command that no server has stored. The next one has a backup of that command.
 class UndoneCommand : public RestoreIdentity {
  protected:
@@ -216,6 +235,40 @@ TEST_F(UndoneCommand, DeletionOfASnapshotLeavesItsLaterCloneIntact) {
   client.write_text("n");
   restore_backup();
   EXPECT_EQ(client.read_text(), "naaa");
+}
+
+TEST_F(UndoneCommand, PurgeOfAnOriginLeavesASnapshotFromBeforeALaterRollback) {
+  pool.create_clone("clone", "vm@a");
+  undo_command("DELETE", "disks/vm", {{"purge", true}});
+  pool.write_text("vm", "n");
+  pool.take_snapshot("vm@later");
+  const std::string id = get_id("snapshots/vm@later");
+  pool.send_request("POST", "snapshots/vm@later/rollback");
+  restore_backup();
+  ASSERT_THAT(pool.list_values("snapshots", "id"), ElementsAre(id));
+  EXPECT_EQ(pool.read_text(pool.list_values("snapshots", "snapshot").at(0)), "naaa");
+  EXPECT_EQ(pool.read_text("clone"), "aaaa");
+}
+
+TEST_F(UndoneCommand, PurgeOfAnOriginLeavesTheUnusedDisk) {
+  pool.create_clone("clone", "vm@a");
+  pool.write_text("vm", "n");
+  const std::string id = get_id("disks/vm");
+  undo_command("DELETE", "disks/vm", {{"purge", true}});
+  restore_backup();
+  ASSERT_THAT(pool.list_values("disks", "name"), ElementsAre("blank", "clone", "recovered-" + id));
+  EXPECT_EQ(pool.read_text("recovered-" + id), "naaa");
+}
+
+TEST_F(RestoreIdentity, PurgeOfAnOriginThatTheServersHaveStoredOutlastsTwoRestores) {
+  pool.create_clone("clone", "vm@a");
+  pool.send_request("DELETE", "disks/vm", {{"purge", true}});
+  pool.run_for(2s);
+  backup = read_metadata(pool);
+  restore_backup();
+  restore_backup();
+  EXPECT_THAT(pool.list_values("disks", "name"), ElementsAre("blank", "clone"));
+  EXPECT_EQ(pool.read_text("clone"), "aaaa");
 }
 
 /// The parameters are the command, and whether the disk is attached during the second restore.

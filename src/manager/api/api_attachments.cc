@@ -97,6 +97,10 @@ class AttachOperation : public std::enable_shared_from_this<AttachOperation> {
                           : request.is_migration && request.host == disk->host()) {
       FLOWDISK_RETURN_IF_ERROR(check_restored_migration(state_, *disk));
     }
+    // A host with an export may record a domain, and replace a fenced attach epoch.
+    if (client_.role == Role::kHook) {
+      FLOWDISK_RETURN_IF_ERROR(check_restored_export(state_, *disk, request.host));
+    }
     if (!request.is_forced) {
       return check_restored_attachment(state_, *disk);
     }

@@ -10,6 +10,7 @@ namespace flowdisk {
 
 void clear_deletion_state(pb::DiskRecord& disk) {
   disk.clear_is_retired();
+  disk.clear_is_retirement_unconfirmed();
   disk.clear_deletion_time_ms();
   disk.clear_policy_name();
   // A host that has the disk then supplies its policy.
@@ -19,12 +20,19 @@ void clear_deletion_state(pb::DiskRecord& disk) {
   disk.mutable_rates()->clear_reservation();
 }
 
-bool revive_used_disk(const Catalog& catalog, const pb::DiskRecord& disk, uint32_t attach_epoch,
-                      uint32_t restore_epoch, CatalogChange& change) {
-  if (!disk.is_retired() || is_reader(disk) || is_released(disk.layers(), kMaxLayer) ||
-      attach_epoch <= std::max(disk.attach_epoch(), disk.attach_epoch_floor())) {
-    return false;
-  }
+bool is_attached_after_retirement(const pb::DiskRecord& disk, uint32_t attach_epoch) {
+  return disk.is_retired() && !is_reader(disk) && !is_released(disk.layers(), kMaxLayer) &&
+         attach_epoch > std::max(disk.attach_epoch(), disk.attach_epoch_floor());
+}
+
+bool is_retirement_undone(const pb::DiskRecord& disk, const pb::LayerTable& stored_table) {
+  // The retirement releases every layer that was not sealed before it.
+  return disk.is_retirement_unconfirmed() &&
+         find_unreleased_layer(stored_table, disk.layers().sealed_layer()) <= kMaxLayer;
+}
+
+void revive_retired_disk(const Catalog& catalog, const pb::DiskRecord& disk, uint32_t restore_epoch,
+                         CatalogChange& change) {
   pb::DiskRecord revived = disk;
   clear_deletion_state(revived);
   revived.set_name(change.choose_name("recovered", disk.id()));
@@ -37,10 +45,9 @@ bool revive_used_disk(const Catalog& catalog, const pb::DiskRecord& disk, uint32
   if (disk.lineage() != 0 || catalog.find_lineage_disk(disk.id()) != nullptr) {
     revived.set_lineage(mix_bits(disk.id() + restore_epoch) | 1);
   }
-  spdlog::warn("disk {} was used after the purge or rollback that the backup has; it is now {}",
+  spdlog::warn("an earlier restore has undone the purge or rollback of disk {}; it is now {}",
                disk.name(), revived.name());
   change.revive_disk(std::move(revived));
-  return true;
 }
 
 }  // namespace flowdisk

@@ -97,7 +97,7 @@ void restore_deleted_disk(const std::string& value, EntryMap& values) {
   }
 }
 
-Result<> restore_retired_disks(EntryMap& values) {
+Result<> restore_retired_disks(EntryMap& values, bool precedes_restore) {
   for (auto entry = values.lower_bound(kRetiredDiskPrefix);
        entry->first.starts_with(kRetiredDiskPrefix); ++entry) {
     pb::DiskRecord disk;
@@ -105,6 +105,9 @@ Result<> restore_retired_disks(EntryMap& values) {
       return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry->first);
     }
     disk.set_has_unknown_layers(!is_reader(disk));
+    if (precedes_restore && !is_reader(disk)) {
+      disk.set_is_retirement_unconfirmed(true);
+    }
     entry->second = disk.SerializeAsString();
   }
   return {};
@@ -168,7 +171,8 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
                       kLeaderKey, kMaxCatalogFormatVersion);
   }
 
-  if (map->restore_epoch() > leader.restore_epoch()) {
+  const bool precedes_restore = map->restore_epoch() > leader.restore_epoch();
+  if (precedes_restore) {
     remove_purges(values);
   }
 
@@ -215,7 +219,7 @@ Result<std::vector<MetadataEntry>> prepare_restore(std::vector<MetadataEntry> ba
     disk.set_has_unknown_layers(is_upgrade_finalized(*map) && !is_reader(disk));
     values[make_key(kDiskPrefix, disk.name())] = disk.SerializeAsString();
   }
-  FLOWDISK_RETURN_IF_ERROR(restore_retired_disks(values));
+  FLOWDISK_RETURN_IF_ERROR(restore_retired_disks(values, precedes_restore));
 
   std::vector<MetadataEntry> entries;
   entries.reserve(values.size() + 1);

@@ -100,7 +100,7 @@ void OrphanTable::send_request() {
   for (const auto& [id, disk] : catalog_.get_retired_disks()) {
     if (!is_reader(disk)) {
       request.add_known_disks(disk.id());
-      // Its retirement has revoked the last attach epoch. See `revive_used_disk`.
+      // Its retirement has revoked the last attach epoch. See `revive_retired_disk`.
       request.add_attach_epochs(disk.attach_epoch() + 1);
     }
   }

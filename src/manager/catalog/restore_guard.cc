@@ -44,6 +44,13 @@ bool has_later_owner(const LeaderState& state, const AccessTable::DiskAccess& ac
          !find_server(state.pool.get_map(), access.owner_name);
 }
 
+Result<> make_hosts_changed_error(const pb::DiskRecord& disk) {
+  return make_error(
+      ErrorCode::kConflict,
+      "the hosts of disk {} have changed after the restored backup; repeat the command",
+      quote_text(disk.name()));
+}
+
 bool has_restored_migration(const pb::DiskRecord& disk) {
   return has_restored_owner(disk) && !disk.standby_host().empty() &&
          disk.migration_epoch() < disk.attach_epoch_floor();
@@ -88,6 +95,20 @@ Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecor
              : check_every_host_reported(state, disk);
 }
 
+Result<> check_restored_export(const LeaderState& state, const pb::DiskRecord& disk,
+                               const std::string& host) {
+  if (!has_restored_owner(disk) || (host != disk.host() && host != disk.standby_host())) {
+    return {};
+  }
+  const AccessTable::DiskAccess access = state.access.get_access(disk.id());
+  if (access.minimum_attach_epoch > disk.attach_epoch() ||
+      (host == disk.standby_host() && access.migration_epoch > disk.migration_epoch())) {
+    return make_hosts_changed_error(disk);
+  }
+  return state.access.has_every_report(state.pool.get_map()) ? Result<>()
+                                                             : state.orphans.check_scans_complete();
+}
+
 Result<> check_restored_migration(const LeaderState& state, const pb::DiskRecord& disk) {
   if (!has_restored_owner(disk) || disk.standby_host().empty()) {
     return {};
@@ -95,10 +116,7 @@ Result<> check_restored_migration(const LeaderState& state, const pb::DiskRecord
   const AccessTable::DiskAccess access = state.access.get_access(disk.id());
   if (access.minimum_attach_epoch > disk.attach_epoch() ||
       access.migration_epoch > disk.migration_epoch()) {
-    return make_error(
-        ErrorCode::kConflict,
-        "the hosts of disk {} have changed after the restored backup; repeat the command",
-        quote_text(disk.name()));
+    return make_hosts_changed_error(disk);
   }
   const bool has_every_report = state.access.has_every_report(state.pool.get_map());
   if (!has_restored_migration(disk) ||

@@ -16,6 +16,10 @@ Result<> check_no_unreported_migration(const LeaderState& state, const pb::DiskR
 Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecord& disk);
 /// Also fails if the name of `disk` may belong to an orphan.
 Result<> check_restored_attachment(const LeaderState& state, const pb::DiskRecord& disk);
+/// Fails if the export that the restored `disk` has on `host` may have ended after the backup. What
+/// `host` itself reports proves nothing.
+Result<> check_restored_export(const LeaderState& state, const pb::DiskRecord& disk,
+                               const std::string& host);
 /// Fails if the standby host of `disk` may have been detached. No revocation would stop it under a
 /// new attach epoch, so each command that makes it the owner must pass this check.
 Result<> check_restored_migration(const LeaderState& state, const pb::DiskRecord& disk);

@@ -425,11 +425,11 @@ void RestoreReconciler::plan_revivals(const std::string& host, const pb::Invento
   DiskIdSet listed_ids;
   for (const pb::Attachment& attachment : inventory.attachments()) {
     const pb::DiskRecord* disk = catalog_.find_any_disk(attachment.disk());
-    if (disk != nullptr && disk->is_retired() &&
+    if (disk != nullptr && is_attached_after_retirement(*disk, attachment.attach_epoch()) &&
         verify_attachment_token(attachment.token(), secret_, disk->id(), attachment.attach_epoch(),
                                 host, attachment.view()) &&
         listed_ids.insert(disk->id()).second) {
-      revive_used_disk(catalog_, *disk, attachment.attach_epoch(), restore_epoch_, change);
+      revive_retired_disk(catalog_, *disk, restore_epoch_, change);
     }
   }
 }

@@ -37,7 +37,7 @@ class RestoreReconciler {
   bool has_inventory(const std::string& host) const;
 
  private:
-  /// Calls `revive_used_disk` for each attachment of a retired disk.
+  /// Calls `revive_retired_disk` for each retired disk with a later attachment.
   void plan_revivals(const std::string& host, const pb::Inventory& inventory,
                      CatalogChange& change) const;
   void plan_reconciliation(const std::string& host, const pb::Inventory& inventory,

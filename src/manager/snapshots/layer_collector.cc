@@ -28,15 +28,6 @@ void release_unused_layers(pb::LayerTable& table, const std::set<LayerId>& used_
   release_until(end);
 }
 
-/// Returns the latest attach epoch of which a server has a session or a revocation, or 0 if one has
-/// released the disk's present data.
-uint32_t get_stored_attach_epoch(const LeaderState& state, DiskId disk) {
-  const AccessTable::DiskAccess access = state.access.get_access(disk);
-  return is_released(state.orphans.get_layer_state(disk).table(), kMaxLayer)
-             ? 0
-             : std::max(access.owner_attach_epoch + 1, access.minimum_attach_epoch) - 1;
-}
-
 }  // namespace
 
 struct LayerCollector::Batch {
@@ -111,8 +102,10 @@ void LayerCollector::remove_retired_readers(DiskId disk, CatalogChange& change) 
 
 void LayerCollector::plan_disk(const pb::DiskRecord& disk, Batch& batch) {
   if (disk.has_unknown_layers()) {
-    if (!revive_used_disk(state_.catalog, disk, get_stored_attach_epoch(state_, disk.id()),
-                          state_.reconciler.get_restore_epoch(), batch.change)) {
+    if (is_retirement_undone(disk, state_.orphans.get_layer_state(disk.id()).table())) {
+      revive_retired_disk(state_.catalog, disk, state_.reconciler.get_restore_epoch(),
+                          batch.change);
+    } else {
       recover_layers(state_, disk, batch.change);
     }
     return;

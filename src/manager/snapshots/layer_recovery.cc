@@ -65,6 +65,7 @@ void recover_layers(const LeaderState& state, const pb::DiskRecord& disk, Catalo
   end_revoked_readers(state.catalog, reported, change);
   pb::DiskRecord updated = disk;
   updated.clear_has_unknown_layers();
+  updated.clear_is_retirement_unconfirmed();
   updated.set_size_bytes(std::max(disk.size_bytes(), reported.size_bytes()));
   pb::LayerTable table = disk.layers();
   merge_layer_table(table, reported.table());

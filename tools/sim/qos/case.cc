@@ -19,9 +19,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(DiskGroup, count, first_host, host_count, sha
                                    zipf_exponent)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Slowdown, resource, speed, time)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Pause, node, time, seconds)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Turnover, interval, speed_spread)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(QosCase, server_count, host_count, coordinator_count,
                                    group_count, device_units, server, special_server,
-                                   special_server_count, coordinator, host, special_host,
+                                   special_server_count, turnover, coordinator, host, special_host,
                                    special_host_count, redirected_host_count, are_managers_dead,
                                    slowdown, pause, groups, reserved_share, idle_end, storm_start,
                                    duration, bottleneck, verifies_data)

@@ -76,6 +76,16 @@ struct Pause {
   double seconds = 0;
 };
 
+/// Makes the special servers a random set that changes, and their CPU speeds unequal.
+struct Turnover {
+  /// At this interval, one special server and one other exchange their models. 0 selects the last
+  /// servers, for the whole run.
+  double interval = 0;
+  /// A server that becomes special draws its `cpu_speed` uniformly within this fraction of the
+  /// model's.
+  double speed_spread = 0;
+};
+
 struct QosCase {
   uint32_t server_count = 4;
   uint32_t host_count = 8;
@@ -83,9 +93,10 @@ struct QosCase {
   uint32_t group_count = 48;
   double device_units = 75'000;
   MachineModel server;
-  /// Replaces `server` for the last `special_server_count` servers.
+  /// Replaces `server` for `special_server_count` servers.
   MachineModel special_server;
   uint32_t special_server_count = 0;
+  Turnover turnover;
   MachineModel coordinator;
   MachineModel host;
   /// Replaces `host` for the first `special_host_count` hosts.

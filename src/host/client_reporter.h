@@ -8,7 +8,7 @@ namespace flowdisk::host {
 class ClientReporter {
  public:
   /// Sets `HostContext::on_clients_changed`.
-  ClientReporter(HostContext& context, const DiskTable& disks);
+  ClientReporter(HostContext& context, const DiskTable& disks, ReplayHandover& handover);
 
   void handle_manager_connected();
   /// Starts the reports of a connection. An earlier one would omit the exports of a lost state
@@ -22,6 +22,7 @@ class ClientReporter {
 
   HostContext& context_;
   const DiskTable& disks_;
+  ReplayHandover& handover_;
   uint64_t request_id_ = 0;
   bool is_enabled_ = false;
   /// Guards the tasks of the current connection.

@@ -270,7 +270,7 @@ class Agent final : public HostAgent {
   HostContext context_;
   ReplayHandover handover_;
   DiskTable disks_{context_, handover_};
-  ClientReporter clients_{context_, disks_};
+  ClientReporter clients_{context_, disks_, handover_};
   EventOutbox events_{context_};
   DemandReporter reporter_{context_, disks_, events_};
   ReservationSharing sharing_{context_, disks_};

@@ -1,6 +1,8 @@
 #include "host/replay_handover.h"
 
 #include <algorithm>
+#include <ranges>
+#include <set>
 
 #include "base/checksum.h"
 #include "protocol/lease.h"
@@ -60,6 +62,15 @@ void ReplayHandover::restore_writes(const pb::HostState& state) {
 }
 
 void ReplayHandover::handle_attachment(const pb::Attachment& attachment) {
+  if (!attachment.is_detaching()) {
+    // The disk stays on this host, so the manager may forget those batches.
+    if (const auto report = detachment_reports_.extract(attachment.disk())) {
+      const auto ids = std::views::values(report.mapped().batch_ids);
+      for (const uint32_t batch_id : std::set(ids.begin(), ids.end())) {
+        queue_acknowledgement(attachment.disk(), batch_id);
+      }
+    }
+  }
   const Attachment next{attachment.attach_epoch(), attachment.is_standby()};
   if (std::exchange(attachments_[attachment.disk()], next) == next) {
     return;
@@ -74,6 +85,7 @@ void ReplayHandover::handle_attachment(const pb::Attachment& attachment) {
 void ReplayHandover::handle_release(DiskId disk) {
   attachments_.erase(disk);
   owner_reports_.erase(disk);
+  detachment_reports_.erase(disk);
   reports_[disk];
 }
 
@@ -82,6 +94,7 @@ void ReplayHandover::handle_manager_connected() {
     return;
   }
   owner_reports_.clear();
+  detachment_reports_.clear();
   for (auto& [disk, report] : reports_) {
     report = {};
   }
@@ -133,6 +146,27 @@ void ReplayHandover::report_writes() {
   });
   for (auto& [disk, records] : disk_records) {
     report_disk(disk, std::move(records), at_risk_disks.contains(disk));
+  }
+}
+
+void ReplayHandover::report_detaching_disks(const absl::flat_hash_set<DiskId>& disks) {
+  if (log_ == nullptr || disks.empty()) {
+    return;
+  }
+  // A standby host's last writes may not have been sent yet.
+  report_writes();
+  absl::btree_map<DiskId, std::vector<ReplayRecord>> disk_records;
+  for (const ReplayRecord& record : log_->list_records(
+           [&](DiskId disk) { return disks.contains(disk) && !reports_.contains(disk); })) {
+    if (!detachment_reports_[record.disk].batch_ids.contains(record.get_key())) {
+      disk_records[record.disk].push_back(record);
+    }
+  }
+  for (auto& [disk, records] : disk_records) {
+    pb::ReleasedWrites header;
+    header.set_disk(disk);
+    header.set_attach_epoch(attachments_.at(disk).attach_epoch);
+    send_batches(header, std::move(records), detachment_reports_[disk]);
   }
 }
 

@@ -33,6 +33,8 @@ class ReplayHandover {
   void handle_manager_connected();
   /// Sends the manager those writes of the released and standby disks that it lacks.
   void report_writes();
+  /// Sends the manager those writes of the owned `disks` that it lacks, before their detachment.
+  void report_detaching_disks(const absl::flat_hash_set<DiskId>& disks);
   void handle_acknowledgement(const pb::ReleasedWritesAcknowledgement& acknowledgement);
   /// Takes over writes of a disk's former owner.
   void import_batch(const pb::ReleasedWrites& batch);
@@ -85,6 +87,8 @@ class ReplayHandover {
   absl::btree_map<DiskId, Report> reports_;
   /// Of `report_unsaved_writes`.
   absl::btree_map<DiskId, Report> owner_reports_;
+  /// Of `report_detaching_disks`.
+  absl::btree_map<DiskId, Report> detachment_reports_;
   std::vector<Upload> uploads_;
   absl::flat_hash_set<ReplayRecordKey> uploaded_keys_;
   /// Of the batches that the manager keeps for this host. Sent once the state file has every write

@@ -72,11 +72,27 @@ TEST_F(ReplayTransfer, RefusesToAbandonThePartnerWhileTheHostIsDown) {
   host.crash();
   roll_back_without_partner();
   ASSERT_TRUE(cluster.wait_until_replicated());
-  const int status = cluster.call_api("POST", "/v1/servers/server-0/abandon").status;
+  for (const ApiResult& result : {cluster.call_api("POST", "/v1/servers/server-0/abandon"),
+                                  cluster.call_api("DELETE", "/v1/servers/server-0")}) {
+    EXPECT_EQ(result.status, 409);
+    EXPECT_THAT(result.body.dump(), HasSubstr("host 'host-0' is not connected"));
+  }
   host.start();
-  cluster.read_block();
-  EXPECT_THAT(cluster.list_safety_violations(), IsEmpty());
-  expect_unless_open_bug("ADMIN-70", status, testing::Eq(409));
+  expect_wait_for_partner();
+}
+
+TEST_F(ReplayTransfer, AbandonsThePartnerOnceTheHostHasFoundNoRollback) {
+  ASSERT_NO_FATAL_FAILURE(write_and_crash_servers());
+  host.crash();
+  image = server.device.get_durable_image();
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.wait_until_replicated());
+  ASSERT_EQ(cluster.call_api("POST", "/v1/servers/server-0/abandon").status, 409);
+  host.start();
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.call_api("POST", "/v1/servers/server-0/abandon").status, 200);
+  EXPECT_TRUE(cluster.read_block());
+  expect_no_error();
 }
 
 /// The disk is detached, and only etcd knows that server 1 may lack its last write.

@@ -275,7 +275,8 @@ void commit_detachment(const ApiCall& call, const DetachRequest& request, ReplyC
   }
   const auto is_released = [&call] {
     const pb::DiskRecord* disk = call.state.catalog.find_disk(call.name);
-    return disk == nullptr || !call.state.feed.is_release_pending(disk->id());
+    return disk == nullptr || (!call.state.feed.is_release_pending(disk->id()) &&
+                               call.state.released_writes.is_log_durable(disk->id()));
   };
   const auto ended_socket = std::make_shared<std::string>();
   auto send_reply = [is_hook = call.client.role == Role::kHook, ended_socket,
@@ -314,9 +315,14 @@ void collect_client_reports(const ApiCall& call, DetachRequest request, ReplyCal
   request.report_request_id = call.state.clients.request_reports(hosts);
   const Time close_deadline = call.state.loop.now() + kClientCloseTimeout;
   const auto is_decided = [&call, request, close_deadline] {
-    if (const pb::DiskRecord* stored = call.state.catalog.find_disk(call.name);
-        stored != nullptr && request.host == stored->host() &&
+    const pb::DiskRecord* stored = call.state.catalog.find_disk(call.name);
+    if (stored != nullptr && request.host == stored->host() &&
         !check_restored_migration(call.state, *stored)) {
+      return false;
+    }
+    // A host sends its replay log before it reports that the export has no client.
+    if (stored != nullptr && !request.is_forced &&
+        !call.state.released_writes.is_log_durable(stored->id())) {
       return false;
     }
     return check_no_clients(call, request).has_value() ||

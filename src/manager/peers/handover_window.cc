@@ -49,6 +49,12 @@ void HandoverWindow::handle_change(const pb::DiskRecord* before, const pb::DiskR
   }
 }
 
+uint64_t HandoverWindow::track_period() {
+  current_.is_tracked = true;
+  tick_timer_.start_no_later_than(loop_.now() + kTickInterval);
+  return period_number_;
+}
+
 bool HandoverWindow::is_pool_settled() const {
   const pb::ClusterMap& map = pool_.get_map();
   for (int server = 0; server < map.servers_size(); ++server) {
@@ -76,6 +82,7 @@ void HandoverWindow::handle_tick() {
 }
 
 void HandoverWindow::close_previous_period() {
+  ++period_number_;
   const uint64_t revision = std::exchange(previous_, std::exchange(current_, {})).max_revision;
   if (revision > closed_revision_) {
     closed_revision_ = revision;

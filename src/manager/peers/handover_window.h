@@ -26,6 +26,9 @@ class HandoverWindow {
     const Loss loss{disk, host};
     return current_.losses.contains(loss) || previous_.losses.contains(loss);
   }
+  /// Returns the number of the current period, which closes as a window that opens now would.
+  uint64_t track_period();
+  bool is_period_closed(uint64_t period_number) const { return period_number + 1 < period_number_; }
 
  private:
   /// A disk and the host that has lost it.
@@ -35,8 +38,9 @@ class HandoverWindow {
     absl::flat_hash_set<Loss> losses;
     /// Of the records that name a previous host.
     uint64_t max_revision = 0;
+    bool is_tracked = false;
 
-    bool is_empty() const { return losses.empty() && max_revision == 0; }
+    bool is_empty() const { return losses.empty() && max_revision == 0 && !is_tracked; }
   };
 
   void handle_change(const pb::DiskRecord* before, const pb::DiskRecord* after);
@@ -49,6 +53,8 @@ class HandoverWindow {
   Leadership& leadership_;
   const PoolMonitor& pool_;
   uint64_t closed_revision_;
+  /// Of `current_`.
+  uint64_t period_number_ = 0;
   Period current_;
   Period previous_;
   /// Consecutive, in the current period.

@@ -19,6 +19,10 @@ constexpr Duration kAdoptionInterval = 5s;
 /// After a host was without a manager. A server may still be retrying its commit at the first.
 constexpr int kListingCount = 3;
 constexpr Duration kPurgeInterval = 60s;
+/// A next owner that is connected acknowledges a batch sooner, which saves its storage.
+constexpr Duration kReviewInterval = 1s;
+/// The rest of `kMaxStoredLogBytes` is reserved for batches that are at risk.
+constexpr size_t kMaxProvisionalBytes = kMaxStoredLogBytes / 2;
 
 size_t get_charged_bytes(const pb::ReleasedWrites& message) {
   return std::max(message.records().size(), kMinChargedBatchBytes);
@@ -28,7 +32,7 @@ size_t get_charged_bytes(const pb::ReleasedWrites& message) {
 
 ReleasedWriteTable::ReleasedWriteTable(EventLoop& loop, MetadataStore& metadata,
                                        Leadership& leadership, const Catalog& catalog,
-                                       PeerTable& peers, const HandoverWindow& window,
+                                       PeerTable& peers, HandoverWindow& window,
                                        std::vector<pb::ReleasedWrites> stored_batches)
     : loop_(loop),
       metadata_(metadata),
@@ -48,8 +52,18 @@ const pb::DiskRecord* ReleasedWriteTable::find_disk(DiskId id) const {
 }
 
 bool ReleasedWriteTable::may_hand_over(const pb::DiskRecord& disk, const std::string& host) const {
-  return host == disk.host() || host == disk.standby_host() ||
-         (host == disk.previous_host() && window_.is_open(disk.id(), host));
+  return host == disk.host() || host == disk.standby_host() || window_.is_open(disk.id(), host);
+}
+
+bool ReleasedWriteTable::is_log_durable(DiskId disk) const {
+  for (auto entry = batches_.lower_bound({disk, 0});
+       entry != batches_.end() && entry->first.first == disk; ++entry) {
+    const auto& [key, batch] = *entry;
+    if (!batch.is_stored && (batch.needs_storage || provisional_periods_.contains(key))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 Result<> ReleasedWriteTable::check_server_unneeded(const pb::ClusterMap& map,
@@ -62,22 +76,32 @@ Result<> ReleasedWriteTable::check_server_unneeded(const pb::ClusterMap& map,
     return is_uncompared(group, *server) ||
            (is_holder(group, *server) && may_read_unchecked_store(group));
   };
+  if (std::ranges::none_of(map.groups(), is_needed)) {
+    return {};
+  }
   const auto needs_server = [&](const ReplayRecord& record) {
-    if (record.is_dropped_writes()) {
-      return std::ranges::any_of(map.groups(), is_needed);
-    }
-    return std::cmp_less(record.group, map.groups_size()) &&
-           is_needed(map.groups(static_cast<int>(record.group)));
+    return record.is_dropped_writes() || (std::cmp_less(record.group, map.groups_size()) &&
+                                          is_needed(map.groups(static_cast<int>(record.group))));
   };
   for (const auto& [key, batch] : batches_) {
     const pb::DiskRecord* disk = find_disk(key.first);
-    if (disk != nullptr && batch.message.is_at_risk() &&
+    if (disk != nullptr && (batch.needs_storage || provisional_periods_.contains(key)) &&
         std::ranges::any_of(decode_records(batch.message.records()), needs_server)) {
       return make_error(ErrorCode::kConflict,
                         "server '{}' may hold the only copy of the last writes of disk '{}'; start "
                         "it, attach that disk so that its host checks them, or abandon the server "
                         "with accept_data_loss",
                         name, disk->name());
+    }
+  }
+  for (const pb::DiskRecord& disk : std::views::values(catalog_.get_disks())) {
+    if (!disk.host().empty() && !is_reader(disk) &&
+        !peers_.is_connected(Role::kHost, disk.host())) {
+      return make_error(ErrorCode::kConflict,
+                        "server '{}' may hold the only copy of the last writes of disk '{}', whose "
+                        "host '{}' is not connected; start the server or that host, or abandon the "
+                        "server with accept_data_loss",
+                        name, disk.name(), disk.host());
     }
   }
   return {};
@@ -147,7 +171,7 @@ Result<> ReleasedWriteTable::add_batch(const std::string& host, const pb::Releas
   pb::ReleasedWrites added = message;
   added.set_source_host(host);
   if (const auto entry = batches_.find(key); entry != batches_.end()) {
-    if (entry->second.is_stored) {
+    if (entry->second.is_stored && entry->second.message.is_at_risk()) {
       release_source(entry->second);
     }
     if (entry->second.message.is_at_risk() || !message.is_at_risk()) {
@@ -161,14 +185,20 @@ Result<> ReleasedWriteTable::add_batch(const std::string& host, const pb::Releas
                  disk->name(), host, kMaxReleasedHostBytes);
     return {};
   }
-  if (added.is_at_risk() && at_risk_bytes_ + bytes > kMaxStoredLogBytes) {
+  if (added.is_at_risk() && stored_bytes_ + bytes > kMaxStoredLogBytes) {
     spdlog::warn("not storing released writes of disk {}: those of all disks exceed {} bytes",
                  disk->name(), kMaxStoredLogBytes);
     added.clear_is_at_risk();
   }
   insert_batch(std::move(added), /*is_stored=*/false);
+  if (provisional_periods_.contains(key) &&
+      (host == disk->host() || !peers_.is_connected(Role::kHost, disk->host())) &&
+      !store_provisional_batch(*batches_.find(key))) {
+    provisional_periods_.erase(key);
+  }
   if (host == disk->host() && message.attach_epoch() == disk->attach_epoch()) {
-    // The owner cannot save these writes. It has them, and acknowledges them like received ones.
+    // The owner cannot save these writes, or expects a detachment. It has them, and acknowledges
+    // them like received ones.
     batches_.at(key).message.set_attach_epoch(message.attach_epoch());
   }
   return {};
@@ -194,23 +224,61 @@ void ReleasedWriteTable::insert_batch(pb::ReleasedWrites message, bool is_stored
   const Key key{message.disk(), message.batch_id()};
   message.clear_attach_epoch();
   host_bytes_[message.source_host()] += get_charged_bytes(message);
-  at_risk_bytes_ += message.is_at_risk() ? get_charged_bytes(message) : 0;
-  if (message.is_at_risk() && !is_stored) {
+  stored_bytes_ += is_stored ? get_charged_bytes(message) : 0;
+  Batch batch{std::move(message), loop_.now(), /*needs_storage=*/is_stored, is_stored};
+  const auto entry = batches_.insert_or_assign(key, std::move(batch)).first;
+  if (entry->second.message.is_at_risk()) {
+    set_needs_storage(*entry, true);
+  } else {
+    provisional_periods_[key] = window_.track_period();
+    review_timer_.start_no_later_than(loop_.now() + kReviewInterval);
+  }
+  purge_timer_.start_no_later_than(loop_.now() + kPurgeInterval);
+}
+
+void ReleasedWriteTable::set_needs_storage(BatchMap::value_type& entry, bool needs_storage) {
+  auto& [key, batch] = entry;
+  if (std::exchange(batch.needs_storage, needs_storage) != needs_storage) {
+    const size_t bytes = get_charged_bytes(batch.message);
+    stored_bytes_ = needs_storage ? stored_bytes_ + bytes : stored_bytes_ - bytes;
+    batch.is_stored = false;
     dirty_keys_.insert(key);
     commit_timer_.start_soon();
   }
-  batches_[key] = {std::move(message), loop_.now(), is_stored};
-  purge_timer_.start_no_later_than(loop_.now() + kPurgeInterval);
+}
+
+bool ReleasedWriteTable::store_provisional_batch(BatchMap::value_type& entry) {
+  const pb::ReleasedWrites& message = entry.second.message;
+  if (!entry.second.needs_storage &&
+      stored_bytes_ + get_charged_bytes(message) > kMaxProvisionalBytes) {
+    spdlog::warn("not storing released writes of disk {:x}: those of all disks exceed {} bytes",
+                 message.disk(), kMaxProvisionalBytes);
+    return false;
+  }
+  set_needs_storage(entry, true);
+  return true;
+}
+
+void ReleasedWriteTable::review_provisional_batches() {
+  std::erase_if(provisional_periods_, [this](const auto& provisional) {
+    BatchMap::value_type& entry = *batches_.find(provisional.first);
+    if (window_.is_period_closed(provisional.second)) {
+      set_needs_storage(entry, false);
+      return true;
+    }
+    return loop_.now() >= entry.second.arrival_time + kReviewInterval &&
+           !store_provisional_batch(entry);
+  });
+  if (!provisional_periods_.empty()) {
+    review_timer_.start_after(kReviewInterval);
+  }
 }
 
 ReleasedWriteTable::BatchMap::iterator ReleasedWriteTable::erase_batch(BatchMap::iterator entry) {
   const pb::ReleasedWrites& message = entry->second.message;
   host_bytes_[message.source_host()] -= get_charged_bytes(message);
-  if (message.is_at_risk()) {
-    at_risk_bytes_ -= get_charged_bytes(message);
-    dirty_keys_.insert(entry->first);
-    commit_timer_.start_soon();
-  }
+  set_needs_storage(*entry, false);
+  provisional_periods_.erase(entry->first);
   return batches_.erase(entry);
 }
 
@@ -273,7 +341,7 @@ void ReleasedWriteTable::commit_next_batch() {
   const Key key = dirty_keys_.extract(dirty_keys_.begin()).value();
   std::optional<std::string> value;
   if (const auto entry = batches_.find(key);
-      entry != batches_.end() && entry->second.message.is_at_risk()) {
+      entry != batches_.end() && entry->second.needs_storage) {
     value = entry->second.message.SerializeAsString();
   }
   is_committing_ = true;
@@ -282,10 +350,13 @@ void ReleasedWriteTable::commit_next_batch() {
                        is_committing_ = false;
                        commit_timer_.start_soon();
                        if (const auto entry = batches_.find(key);
-                           entry != batches_.end() && entry->second.message.is_at_risk() &&
+                           entry != batches_.end() && entry->second.needs_storage &&
                            !dirty_keys_.contains(key)) {
                          entry->second.is_stored = true;
-                         release_source(entry->second);
+                         // Only the source of a provisional batch can find it at risk.
+                         if (entry->second.message.is_at_risk()) {
+                           release_source(entry->second);
+                         }
                        }
                      }));
 }

@@ -1,6 +1,8 @@
-// Holds the replay log of a disk from its release until the next owner has acknowledged it. A batch
-// that is at risk is stored in etcd. The former owner keeps the others, and repeats them to each
-// leader. See journal/STALE-22-replay-log-ends-with-leader.md.
+// Holds the replay log of a disk from its release until the next owner has acknowledged it. A log
+// that may still be needed is always on a host of the disk's record, or in etcd. A batch that is at
+// risk stays there. Any other is *provisional*: it stays until the pool has been settled, and its
+// source repeats it to each leader. See journal/STALE-22-replay-log-ends-with-leader.md and
+// journal/STALE-37-late-replay-log.md.
 #pragma once
 
 #include <map>
@@ -15,13 +17,15 @@ namespace flowdisk {
 class ReleasedWriteTable {
  public:
   ReleasedWriteTable(EventLoop& loop, MetadataStore& metadata, Leadership& leadership,
-                     const Catalog& catalog, PeerTable& peers, const HandoverWindow& window,
+                     const Catalog& catalog, PeerTable& peers, HandoverWindow& window,
                      std::vector<pb::ReleasedWrites> stored_batches);
 
   /// Fails if `message` is malformed.
   Result<> add_batch(const std::string& host, const pb::ReleasedWrites& message);
+  /// Returns false while a batch of `disk` has yet to reach etcd or the next owner.
+  bool is_log_durable(DiskId disk) const;
   /// Fails if the server `name` is down, and may have the only copy of a write that waits for its
-  /// replay.
+  /// replay, here or on a host that is not connected.
   Result<> check_server_unneeded(const pb::ClusterMap& map, std::string_view name) const;
   /// Sends the disk's batches to its owner or sealer, once in each attach epoch unless
   /// `repeats_sent`.
@@ -36,6 +40,7 @@ class ReleasedWriteTable {
     /// Its `attach_epoch` is that of the latest receiver.
     pb::ReleasedWrites message;
     Time arrival_time;
+    bool needs_storage = false;
     bool is_stored = false;
   };
   using BatchMap = std::map<Key, Batch>;
@@ -49,6 +54,10 @@ class ReleasedWriteTable {
   /// Evicts batches of `host` that are not at risk until `bytes` fit. Returns false if it cannot.
   bool reserve_bytes(const std::string& host, size_t bytes);
   void insert_batch(pb::ReleasedWrites message, bool is_stored);
+  void set_needs_storage(BatchMap::value_type& entry, bool needs_storage);
+  /// Returns false if etcd has no room for it.
+  bool store_provisional_batch(BatchMap::value_type& entry);
+  void review_provisional_batches();
   BatchMap::iterator erase_batch(BatchMap::iterator entry);
   void erase_purged_disks();
   void send_acknowledgement(const std::string& host, Key key);
@@ -61,17 +70,21 @@ class ReleasedWriteTable {
   Leadership& leadership_;
   const Catalog& catalog_;
   PeerTable& peers_;
-  const HandoverWindow& window_;
+  HandoverWindow& window_;
   BatchMap batches_;
   /// By source host.
   NameMap<size_t> host_bytes_;
-  size_t at_risk_bytes_ = 0;
-  /// Each is to be put into etcd if it is in `batches_` and at risk, and otherwise to be deleted.
+  /// The result of `HandoverWindow::track_period` for each provisional batch.
+  std::map<Key, uint64_t> provisional_periods_;
+  /// Of the batches that need storage.
+  size_t stored_bytes_ = 0;
+  /// Each is to be put into etcd if its batch needs storage, and otherwise to be deleted.
   std::set<Key> dirty_keys_;
   bool is_committing_ = false;
   /// Of `list_stored_keys`. 0 while every disk's host has been connected for a while.
   int due_listing_count_ = 0;
   Timer commit_timer_{loop_, [this] { commit_next_batch(); }};
+  Timer review_timer_{loop_, [this] { review_provisional_batches(); }};
   Timer purge_timer_{loop_, [this] { erase_purged_disks(); }};
   Timer adoption_timer_{loop_, [this] { list_stored_keys(); }};
   Lifetime lifetime_;

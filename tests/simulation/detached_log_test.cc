@@ -24,6 +24,8 @@ class DetachedLog : public testing::Test {
       pool.get_network().block_both_ways({node->get_name(), SimMetadata::kMachine});
     }
     client.write_text("b");
+    // Its watermark confirms the first write, which the next session would otherwise rewrite.
+    client.write_text("..c");
   }
 
   void crash_server_host_and_leader() {

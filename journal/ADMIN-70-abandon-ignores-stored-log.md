@@ -5,5 +5,7 @@
 - **Cause:** The commands knew only of lost markers, which exist only after a replay. Nothing replays the log of a detached disk.
 - **Fix:** They refuse while the manager holds a write at risk in a group for which the server is uncompared. An attachment of that disk replays the log, after which the markers decide as before.
 - **Option that was not built:** a server replays the stored log, as it does for a seal. That is a new background session, with its own attach epochs.
-- **Cost:** the refusal also occurs without a rollback, until the disk has been attached once. A log that only a host has, while that host is down, still causes no refusal.
-- **Tests:** `StoredLogOfDetachedDisk.*`.
+- **Cost:** the refusal also occurs without a rollback, until the disk has been attached once.
+- **A log on a host that is down** caused no refusal at first. Since [STALE-37](STALE-37-late-replay-log.md), a log is in etcd or on the host of the disk's record, so the commands refuse in the same state of the map while such a host is not connected.
+  After a plain power loss from which a server and a host do not return, the operator therefore first attaches that host's disks elsewhere by force, which gives up their logs (D4), or accepts the loss.
+- **Tests:** `StoredLogOfDetachedDisk.*`, `ReplayTransfer.*Abandon*` and `DetachedLog.KeepsThePartnerFromBeingAbandoned`.

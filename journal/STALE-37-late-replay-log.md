@@ -1,6 +1,6 @@
-# STALE-37 and STALE-38 (open): a late replay log protects only the disk's next owner
+# STALE-37 and STALE-38: a late replay log protected only the disk's next owner
 
-Found by the test of the fixes of [STALE-35](STALE-35-closed-handover-window.md) and [STALE-36](STALE-36-replay-skipped-in-sealed-layer.md), on processes (model-labelled). Release 0.3.0 has both. No fix has been tried.
+Found by the test of the fixes of [STALE-35](STALE-35-closed-handover-window.md) and [STALE-36](STALE-36-replay-skipped-in-sealed-layer.md), on processes (model-labelled). Release 0.3.0 has both.
 
 Both start with the faults of STALE-35: a detachment, a crash of a server and of the manager, and a stopped agent. Then the partner crashes, and the first server returns from an older image. 7 or 8 of 24 blocks read as older data.
 
@@ -9,9 +9,33 @@ Both start with the faults of STALE-35: a detachment, a crash of a server and of
 | STALE-37 | A snapshot before the agent returns: `snapshot_before_late_log_reads_stale.py` | 4 of 4; 0 of 3 controls | The seal does not wait for the former host's log. Only the disk's next session replays it, and neither a snapshot's reader nor a clone gets it. |
 | STALE-38 | Another host attaches and detaches the disk first: `second_handover_drops_late_log.py` | 2 of 2; 0 of 2 controls | `may_hand_over` accepts only the latest `previous_host`. `WriteReplayer` also drops a write from before the previous owner, which may have read the older data. |
 
-## Options to try
+A third case showed in the simulator while the options were compared: the next owner reads older data if the rollback precedes the former agent's return. No snapshot or second handover is needed.
 
-- STALE-37: the seal of a detached disk waits while its `HandoverWindow` is open and the former host is silent. That also closes one of the two gaps that keep [ACCESS-2](ACCESS-2-replay-into-sealed-layer.md) open. It delays such snapshots for as long as the pool is degraded.
-- STALE-38: the manager accepts the log of any host with an open window, and the replayer applies it unless an owner in between could have read from an unchecked store. A new leader knows only `previous_host`, so the record needs the earlier hosts.
+## Fix
 
-Not tested: an export during STALE-37 probably keeps the older data.
+One invariant, in `ReleasedWriteTable`: **a log that may still be needed is on a host of the disk's record, or in etcd.** So the log is no longer late.
+
+- The owner sends its log before the client report that lets a detachment commit, and the manager stores it first. The reply to any detachment waits for that too, which covers force and the agents of 0.3.0.
+- A batch without a write at risk leaves etcd when the pool has been settled for 5 to 10 s, or at the next owner's acknowledgement. A connected next owner has 1 to 2 s for that before the batch is stored, so a migration writes nothing to etcd.
+- `server abandon` has only those two locations to check ([ADMIN-70](ADMIN-70-abandon-ignores-stored-log.md)).
+- The manager accepts a late log from every host with an open window, not only from the latest one.
+
+| Option | Why not |
+| --- | --- |
+| A seal waits while a former host with an open window is silent, and the record lists those hosts. | Designed first, not built. It leaves the third case, where a wait would break P3. After the loss of a machine with a host and a server, it also refuses the snapshots of all its VMs until the rebuild ends. |
+| A detachment waits until the servers have recorded their positions. | Not built. After their crash it needs the storage in etcd anyway. |
+
+[STALE-22](STALE-22-replay-log-ends-with-leader.md) rejected the storage at each release, because nearly every release had a log, and nothing deleted it. Since then an idle host learns of the position records and empties its log, and `HandoverWindow` tells when a log has become unnecessary.
+
+## Cost
+
+A detachment within about 0.5 s of a write, or while the servers cannot record their positions, has one more etcd write for each 4,096 logged writes, and a deletion later. No message or format changes.
+A manager of 0.3.0 passes such a batch on but does not delete its key. The next upgraded leader does.
+
+## What remains
+
+- The log of a host that was silent when it lost the disk is still late, as D4 allows.
+- With force, or with an agent of 0.3.0, the log follows the commit. A leader that fails in between, before its reply, leaves the old gap.
+- Above 128 MiB in etcd, a log without a write at risk stays only on its host and in the leader's memory. The manager logs a warning.
+
+Tests: `DetachedLog.*`. All nine fail without the fix, five of them with older data.

@@ -16,7 +16,7 @@ A third case showed in the simulator while the options were compared: the next o
 One invariant, in `ReleasedWriteTable`: **a log that may still be needed is on a host of the disk's record, or in etcd.** So the log is no longer late.
 
 - The owner sends its log before the client report that lets a detachment commit, and the manager stores it first. The reply to any detachment waits for that too, which covers force and the agents of 0.3.0.
-- A batch without a write at risk leaves etcd when the pool has been settled for 5 to 10 s, or at the next owner's acknowledgement. A connected next owner has 1 to 2 s for that before the batch is stored, so a migration writes nothing to etcd.
+- A batch without a write at risk leaves etcd when its source has heard of the position records, when the pool has been settled for 5 to 10 s, or at the next owner's acknowledgement. The first was added after two tests that count etcd's keys had failed. A connected next owner has 1 to 2 s for that before the batch is stored, so a migration writes nothing to etcd.
 - `server abandon` has only those two locations to check ([ADMIN-70](ADMIN-70-abandon-ignores-stored-log.md)).
 - The manager accepts a late log from every host with an open window, not only from the latest one.
 
@@ -38,4 +38,4 @@ A manager of 0.3.0 passes such a batch on but does not delete its key. The next 
 - With force, or with an agent of 0.3.0, the log follows the commit. A leader that fails in between, before its reply, leaves the old gap.
 - Above 128 MiB in etcd, a log without a write at risk stays only on its host and in the leader's memory. The manager logs a warning.
 
-Tests: `DetachedLog.*`. All nine fail without the fix, five of them with older data.
+Tests: `DetachedLog.*`. Five of them read older data without the fix.

@@ -1,8 +1,6 @@
 #include "host/replay_handover.h"
 
 #include <algorithm>
-#include <ranges>
-#include <set>
 
 #include "base/checksum.h"
 #include "protocol/lease.h"
@@ -30,6 +28,13 @@ std::vector<std::span<const ReplayRecord>> split_into_batches(std::vector<Replay
         std::span(records).subspan(index, std::min(kMaxRecordCount, records.size() - index)));
   }
   return batches;
+}
+
+pb::ControlMessage create_acknowledgement(DiskId disk, uint32_t batch_id) {
+  pb::ControlMessage message;
+  message.mutable_released_writes_acknowledgement()->set_disk(disk);
+  message.mutable_released_writes_acknowledgement()->set_batch_id(batch_id);
+  return message;
 }
 
 }  // namespace
@@ -65,8 +70,7 @@ void ReplayHandover::handle_attachment(const pb::Attachment& attachment) {
   if (!attachment.is_detaching()) {
     // The disk stays on this host, so the manager may forget those batches.
     if (const auto report = detachment_reports_.extract(attachment.disk())) {
-      const auto ids = std::views::values(report.mapped().batch_ids);
-      for (const uint32_t batch_id : std::set(ids.begin(), ids.end())) {
+      for (const uint32_t batch_id : report.mapped().sent_ids) {
         queue_acknowledgement(attachment.disk(), batch_id);
       }
     }
@@ -85,8 +89,11 @@ void ReplayHandover::handle_attachment(const pb::Attachment& attachment) {
 void ReplayHandover::handle_release(DiskId disk) {
   attachments_.erase(disk);
   owner_reports_.erase(disk);
-  detachment_reports_.erase(disk);
-  reports_[disk];
+  Report& report = reports_[disk];
+  // The writes are sent again, because the manager may have had a late acknowledgement of them.
+  if (const auto earlier = detachment_reports_.extract(disk)) {
+    report.sent_ids.merge(earlier.mapped().sent_ids);
+  }
 }
 
 void ReplayHandover::handle_manager_connected() {
@@ -142,7 +149,12 @@ void ReplayHandover::report_writes() {
     disk_records[record.disk].push_back(record);
   }
   absl::erase_if(reports_, [&](const auto& entry) {
-    return !attachments_.contains(entry.first) && !disk_records.contains(entry.first);
+    const auto& [disk, report] = entry;
+    if (attachments_.contains(disk) || disk_records.contains(disk)) {
+      return false;
+    }
+    withdraw_batches(disk, report);
+    return true;
   });
   for (auto& [disk, records] : disk_records) {
     report_disk(disk, std::move(records), at_risk_disks.contains(disk));
@@ -196,6 +208,14 @@ void ReplayHandover::report_disk(DiskId disk, std::vector<ReplayRecord> records,
   send_batches(header, std::move(records), report);
 }
 
+void ReplayHandover::withdraw_batches(DiskId disk, const Report& report) {
+  for (const uint32_t batch_id : report.sent_ids) {
+    if (!report.acknowledged_ids.contains(batch_id)) {
+      context_.manager.send(create_acknowledgement(disk, batch_id));
+    }
+  }
+}
+
 std::vector<uint32_t> ReplayHandover::send_batches(const pb::ReleasedWrites& header,
                                                    std::vector<ReplayRecord> records,
                                                    Report& report) {
@@ -207,6 +227,7 @@ std::vector<uint32_t> ReplayHandover::send_batches(const pb::ReleasedWrites& hea
     batch.set_records(std::string(encode_records(part)));
     context_.manager.send_bulk(message);
     batch_ids.push_back(batch.batch_id());
+    report.sent_ids.insert(batch.batch_id());
     for (const ReplayRecord& record : part) {
       report.batch_ids[record.get_key()] = batch.batch_id();
     }
@@ -274,10 +295,7 @@ void ReplayHandover::upload_unsaved_writes() {
 }
 
 void ReplayHandover::queue_acknowledgement(DiskId disk, uint32_t batch_id) {
-  pb::ReleasedWritesAcknowledgement& acknowledgement =
-      *unsent_acknowledgements_.emplace_back().mutable_released_writes_acknowledgement();
-  acknowledgement.set_disk(disk);
-  acknowledgement.set_batch_id(batch_id);
+  unsent_acknowledgements_.push_back(create_acknowledgement(disk, batch_id));
 }
 
 void ReplayHandover::handle_acknowledgement(

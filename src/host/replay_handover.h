@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
@@ -44,6 +45,8 @@ class ReplayHandover {
   struct Report {
     absl::flat_hash_map<ReplayRecordKey, uint32_t> batch_ids;
     absl::flat_hash_set<uint32_t> acknowledged_ids;
+    /// Includes the batches that a later one has replaced in `batch_ids`.
+    absl::btree_set<uint32_t> sent_ids;
     bool is_at_risk = false;
   };
   /// A batch for the servers. None acknowledges it, so it goes to each in turn.
@@ -67,6 +70,8 @@ class ReplayHandover {
       absl::FunctionRef<bool(const ReplayRecord&)> is_selected) const;
   void probe_servers();
   void report_disk(DiskId disk, std::vector<ReplayRecord> records, bool is_at_risk);
+  /// Lets the manager forget the batches of `report`, because etcd covers all their writes.
+  void withdraw_batches(DiskId disk, const Report& report);
   /// Sets the records and the id of each copy of `header`. Returns the ids.
   std::vector<uint32_t> send_batches(const pb::ReleasedWrites& header,
                                      std::vector<ReplayRecord> records, Report& report);

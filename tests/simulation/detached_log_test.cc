@@ -123,11 +123,21 @@ TEST_F(DetachedLog, IsStoredBeforeTheReplyToAForcedDetachment) {
 
 TEST_F(DetachedLog, LeavesEtcdOnceThePoolHasBeenSettled) {
   pool.detach_export("vm");
+  pool.get_host(0).crash();
   pool.find_leader()->restart();
   pool.run_for(30s);
   EXPECT_EQ(count_stored_batches(), 1);
   pool.get_network().heal_all();
   pool.run_for(15s);
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(DetachedLog, LeavesEtcdOnceItsHostHasHeardOfThePositionRecords) {
+  pool.detach_export("vm");
+  pool.run_for(1s);
+  ASSERT_EQ(count_stored_batches(), 1);
+  pool.get_network().heal_all();
+  pool.run_for(3s);
   EXPECT_EQ(count_stored_batches(), 0);
 }
 

@@ -312,9 +312,16 @@ void ReleasedWriteTable::handle_acknowledgement(
     const std::string& host, const pb::ReleasedWritesAcknowledgement& acknowledgement) {
   const pb::DiskRecord* disk = catalog_.find_disk(acknowledgement.disk());
   const auto entry = batches_.find({acknowledgement.disk(), acknowledgement.batch_id()});
-  if (disk != nullptr && entry != batches_.end() && host == disk->host() &&
-      entry->second.message.attach_epoch() == disk->attach_epoch()) {
-    release_source(entry->second);
+  if (entry == batches_.end()) {
+    return;
+  }
+  const pb::ReleasedWrites& batch = entry->second.message;
+  if (disk != nullptr && host == disk->host()) {
+    if (batch.attach_epoch() == disk->attach_epoch()) {
+      release_source(entry->second);
+      erase_batch(entry);
+    }
+  } else if (host == batch.source_host() && !batch.is_at_risk()) {
     erase_batch(entry);
   }
 }
@@ -349,9 +356,9 @@ void ReleasedWriteTable::commit_next_batch() {
                      lifetime_.guard([this, key](const Result<int64_t>&) {
                        is_committing_ = false;
                        commit_timer_.start_soon();
-                       if (const auto entry = batches_.find(key);
-                           entry != batches_.end() && entry->second.needs_storage &&
-                           !dirty_keys_.contains(key)) {
+                       if (const auto entry = batches_.find(key); entry != batches_.end() &&
+                                                                  entry->second.needs_storage &&
+                                                                  !dirty_keys_.contains(key)) {
                          entry->second.is_stored = true;
                          // Only the source of a provisional batch can find it at risk.
                          if (entry->second.message.is_at_risk()) {

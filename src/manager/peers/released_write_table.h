@@ -1,8 +1,8 @@
 // Holds the replay log of a disk from its release until the next owner has acknowledged it. A log
 // that may still be needed is always on a host of the disk's record, or in etcd. A batch that is at
-// risk stays there. Any other is *provisional*: it stays until the pool has been settled, and its
-// source repeats it to each leader. See journal/STALE-22-replay-log-ends-with-leader.md and
-// journal/STALE-37-late-replay-log.md.
+// risk stays there. Any other is *provisional*: it stays until its source withdraws it or the pool
+// has been settled, and its source repeats it to each leader. See
+// journal/STALE-22-replay-log-ends-with-leader.md and journal/STALE-37-late-replay-log.md.
 #pragma once
 
 #include <map>
@@ -30,6 +30,7 @@ class ReleasedWriteTable {
   /// Sends the disk's batches to its owner or sealer, once in each attach epoch unless
   /// `repeats_sent`.
   void send_batches(const pb::DiskRecord& disk, const Identity& receiver, bool repeats_sent);
+  /// The source of a batch that is not at risk acknowledges it once its writes need no replay.
   void handle_acknowledgement(const std::string& host,
                               const pb::ReleasedWritesAcknowledgement& acknowledgement);
 

@@ -38,4 +38,4 @@ A manager of 0.3.0 passes such a batch on but does not delete its key. The next 
 - With force, or with an agent of 0.3.0, the log follows the commit. A leader that fails in between, before its reply, leaves the old gap.
 - Above 128 MiB in etcd, a log without a write at risk stays only on its host and in the leader's memory. The manager logs a warning.
 
-Tests: `DetachedLog.*`. Five of them read older data without the fix.
+Tests: `DetachedLog.*`. Six of them read older data without the fix.

@@ -113,12 +113,11 @@ TEST_F(DetachedLog, IsStoredBeforeTheDetachmentCommits) {
   expect_no_older_data("vm@b");
 }
 
-TEST_F(DetachedLog, IsStoredBeforeTheReplyToAForcedDetachment) {
-  pool.get_network().heal_all();
-  CharacterClient client(pool, pool.attach_export("vm"));
-  client.write_text("c");
+TEST_F(DetachedLog, ProtectsASnapshotAfterAForcedDetachmentThatTheHostAnswers) {
   pool.send_request("POST", "disks/vm/detach", {{"force", true}});
-  EXPECT_GT(count_stored_batches(), 0);
+  crash_server_host_and_leader();
+  pool.take_snapshot("vm@b");
+  expect_no_older_data("vm@b");
 }
 
 TEST_F(DetachedLog, LeavesEtcdOnceThePoolHasBeenSettled) {

@@ -290,6 +290,33 @@ TEST(RestoredOwner, GetsItsNewAttachEpochWithoutAStall) {
   EXPECT_LT(cluster.get_longest_stall(), 0.5);
 }
 
+// That agent takes any attach epoch but the next one for a takeover (RESTORE-59).
+TEST(RestoredOwner, KeepsItsAttachEpochWhileItsAgentIsOfRelease030) {
+  SimCluster cluster;
+  cluster.add_disk({.name = "vm", .host = 0}).start_workload({.rate = 200});
+  HostNode& host = cluster.get_host(0);
+  host.frame_filter = [](const Identity&, const Frame& frame) {
+    pb::ControlMessage message;
+    return frame.type == MessageType::kControl && frame.parse(message) &&
+                   message.has_host_connection()
+               ? kDropFrame
+               : kDeliverFrame;
+  };
+  const auto get_attach_epoch = [&] -> uint32_t {
+    return call_api_checked(cluster, "GET", "/v1/disks/vm")["attach_epoch"];
+  };
+  cluster.run_for(3s);
+  const uint32_t attach_epoch = get_attach_epoch();
+  run_restore(cluster, read_metadata(cluster), pb::ClusterMap(cluster.get_map()));
+  cluster.run_for(15s);
+  EXPECT_EQ(get_attach_epoch(), attach_epoch);
+  host.frame_filter = nullptr;
+  host.restart();
+  cluster.run_for(5s);
+  EXPECT_GT(get_attach_epoch(), cluster.get_map().restore_epoch());
+  EXPECT_THAT(cluster.finish_and_list_violations(), IsEmpty());
+}
+
 TEST_F(WriteReplay, SurvivesTheNewAttachEpochOfAMetadataRestore) {
   cluster.get_network().heal_all();
   cluster.run_for(3s);

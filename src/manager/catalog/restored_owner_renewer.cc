@@ -45,7 +45,9 @@ void RestoredOwnerRenewer::plan_renewals(CatalogChange& change) const {
     return;
   }
   for (const auto& [name, disk] : state_.catalog.get_disks()) {
-    if (has_confirmed_owner(state_, disk)) {
+    // An agent of release 0.3.0 would take the epoch for a takeover, and drop its logged writes.
+    if (has_confirmed_owner(state_, disk) &&
+        state_.host_processes.has_upgraded_agent(disk.host())) {
       change.put_disk(renew_attach_epoch(disk));
     }
   }

@@ -25,6 +25,13 @@ void HostProcessTable::handle_confirmation(const std::string& host,
   }
 }
 
+// An agent of release 0.3.0 returns no `pb::HostConnection`.
+bool HostProcessTable::has_upgraded_agent(const std::string& host) const {
+  const Host* entry = find_value(hosts_, host);
+  return entry != nullptr && entry->connection.confirmed_number() == entry->connection.number() &&
+         peers_.is_connected(Role::kHost, host);
+}
+
 void HostProcessTable::set_holder_problem(const std::string& host, const std::string& problem) {
   hosts_[host].holder_problem = problem.substr(0, kMaxHolderProblemBytes);
 }

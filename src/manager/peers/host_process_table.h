@@ -15,6 +15,8 @@ class HostProcessTable {
   /// Sends the `pb::HostConnection`, which must precede the connection's attachments.
   void handle_host_connected(const std::string& host);
   void handle_confirmation(const std::string& host, const pb::HostConnection& connection);
+  /// Returns true if `host` is connected, and its agent is of a later release than 0.3.0.
+  bool has_upgraded_agent(const std::string& host) const;
   void set_holder_problem(const std::string& host, const std::string& problem);
   /// Returns what the latest connection of `host` has reported, or an empty string.
   std::string get_holder_problem(const std::string& host) const;

@@ -20,7 +20,7 @@
   - Servers refusing an attach epoch between their fence and the restore's, by reasoning: a server that was down or is new has no current fence, and would refuse the real owner.
 - **Tests:** `LostStore.ReturnsOnlyBlank`, `LostSiteOfAnySize.TakesNoDiskFromItsConfirmedOwner`, `LostSiteWithTwoDomains.*`,
   `RestoredOwner.*` and `WriteReplay.SurvivesTheNewAttachEpochOfAMetadataRestore`.
-- **Cost:** A server that was wrongly declared lost cannot return with its data. After each restore, each attached disk opens a new session once, which on a host of 0.3.0 waits as a takeover does. No format change for 0.3.0.
+- **Cost:** A server that was wrongly declared lost cannot return with its data. After each restore, each attached disk opens a new session once, on a host of 0.3.0 [only after its upgrade](RESTORE-59-renewal-of-an-old-agent.md). No format change for 0.3.0.
 - **Open:** A host of the lost site keeps a disk that it has attached there by force if it reaches the remaining servers before a manager has confirmed the owner
   (`LostSite.TakesNoDiskBeforeTheFirstManagerLeads`). By reading, the same holds for a detached or migrating disk. To the servers, that attachment looks like one
   from just before the loss, which a restore must recover. A VM that the operator has not moved away also continues without the writes that its own site acknowledged.

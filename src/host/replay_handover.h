@@ -6,6 +6,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <absl/functional/function_ref.h>
@@ -33,6 +34,8 @@ class ReplayHandover {
   void handle_manager_connected();
   /// Sends the manager those writes of the released and standby disks that it lacks.
   void report_writes();
+  /// Sends the manager those writes of the owned `disks` that it lacks, before their detachment.
+  void report_detaching_disks(const absl::flat_hash_set<DiskId>& disks);
   void handle_acknowledgement(const pb::ReleasedWritesAcknowledgement& acknowledgement);
   /// Takes over writes of a disk's former owner.
   void import_batch(const pb::ReleasedWrites& batch);
@@ -42,6 +45,8 @@ class ReplayHandover {
   struct Report {
     absl::flat_hash_map<ReplayRecordKey, uint32_t> batch_ids;
     absl::flat_hash_set<uint32_t> acknowledged_ids;
+    /// Includes the batches that a later one has replaced in `batch_ids`.
+    absl::btree_set<uint32_t> sent_ids;
     bool is_at_risk = false;
   };
   /// A batch for the servers. None acknowledges it, so it goes to each in turn.
@@ -65,6 +70,8 @@ class ReplayHandover {
       absl::FunctionRef<bool(const ReplayRecord&)> is_selected) const;
   void probe_servers();
   void report_disk(DiskId disk, std::vector<ReplayRecord> records, bool is_at_risk);
+  /// Lets the manager forget the batches of `report`, because etcd covers all their writes.
+  void withdraw_batches(DiskId disk, const Report& report);
   /// Sets the records and the id of each copy of `header`. Returns the ids.
   std::vector<uint32_t> send_batches(const pb::ReleasedWrites& header,
                                      std::vector<ReplayRecord> records, Report& report);
@@ -85,6 +92,8 @@ class ReplayHandover {
   absl::btree_map<DiskId, Report> reports_;
   /// Of `report_unsaved_writes`.
   absl::btree_map<DiskId, Report> owner_reports_;
+  /// Of `report_detaching_disks`.
+  absl::btree_map<DiskId, Report> detachment_reports_;
   std::vector<Upload> uploads_;
   absl::flat_hash_set<ReplayRecordKey> uploaded_keys_;
   /// Of the batches that the manager keeps for this host. Sent once the state file has every write

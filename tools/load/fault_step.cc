@@ -48,10 +48,13 @@ FaultStep read_step(TableReader& table, const ClusterShape& cluster, double star
   if (step.action == "cut-path") {
     step.path = table.find_choice("path", {"0", "1", "all"}).value_or("all");
     step.mode = table.find_choice("mode", {"drop", "reset"}).value_or("drop");
-  } else if (step.action == "slow") {
+  } else if (is_one_of(step.action, {"slow", "starve"})) {
     step.speed = table.get_number("speed", 0, 0.0001, 1);
     if (step.speed == 0) {
       table.fail("speed", "required key is missing");
+    }
+    if (step.action == "starve") {
+      step.mean_pause_seconds = table.get_number("pause_ms", 30, 1, 10'000) / 1e3;
     }
   } else if (step.action == "stop") {
     step.is_planned = table.get_boolean("planned", false);
@@ -69,7 +72,7 @@ FaultStep read_step(TableReader& table, const ClusterShape& cluster, double star
   } else if (!is_stopping(step) &&
              !is_one_of(step.action, {"start", "resume", "restore-path", "wait-ready"})) {
     table.fail("action",
-               "expected kill, stop, pause, resume, start, wipe, slow, cut-path, "
+               "expected kill, stop, pause, resume, start, wipe, slow, starve, cut-path, "
                "restore-path, move, wait-ready or command");
   }
   if (step.nodes.empty() != is_one_of(step.action, {"wait-ready", "command"})) {
@@ -174,7 +177,7 @@ std::string describe_step(const FaultStep& step) {
   words.insert(words.end(), step.arguments.begin(), step.arguments.end());
   if (step.action == "cut-path") {
     words.push_back(fmt::format("(path {}, {})", step.path, step.mode));
-  } else if (step.action == "slow") {
+  } else if (is_one_of(step.action, {"slow", "starve"})) {
     words.push_back(fmt::format("to speed {}", step.speed));
   } else if (step.action == "move") {
     words.push_back("to " + step.destination);

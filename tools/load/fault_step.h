@@ -13,14 +13,16 @@ struct FaultStep {
   double time = 0;
   /// When the action returned; 0 if unknown.
   double end_time = 0;
-  /// A subcommand of `flowdisk cluster`, or "move", "wait-ready" or "command".
+  /// A subcommand of `flowdisk cluster`, or "starve", "move", "wait-ready" or "command".
   std::string action;
   std::vector<std::string> nodes;
   /// Of "cut-path".
   std::string path;
   std::string mode;
-  /// Of "slow".
+  /// Of "slow" and "starve".
   double speed = 1;
+  /// Of "starve".
+  double mean_pause_seconds = 0;
   /// Of "move": the host that takes over the disks of `nodes` with a forced attach.
   std::string destination;
   /// Of "command": the arguments of `flowdisk`.

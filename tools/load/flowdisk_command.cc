@@ -1,5 +1,6 @@
 #include "load/flowdisk_command.h"
 
+#include <cstdlib>
 #include <span>
 
 #include "config/failure.h"
@@ -20,7 +21,11 @@ void visit_batches(std::span<DiskPlan> disks, Visit visit) {
 }  // namespace
 
 std::string run_flowdisk(const Arguments& arguments, std::string_view input) {
-  Arguments words = {std::filesystem::canonical("/proc/self/exe").replace_filename("flowdisk")};
+  const char* program = std::getenv("FLOWDISK_PROGRAM");
+  Arguments words = {
+      program != nullptr
+          ? Path(program)
+          : std::filesystem::canonical("/proc/self/exe").replace_filename("flowdisk")};
   words.insert(words.end(), arguments.begin(), arguments.end());
   return run_program(words, fmt::format("flowdisk {} {}", words.at(1), words.at(2)), input);
 }

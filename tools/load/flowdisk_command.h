@@ -1,4 +1,4 @@
-// Administers a cluster through the flowdisk program that is next to this one.
+// Administers a cluster through $FLOWDISK_PROGRAM, or else the flowdisk next to this program.
 #pragma once
 
 #include <nlohmann/json.hpp>

@@ -32,6 +32,40 @@ check::UnmetEvents read_unmet_events(RunResult& run) {
   return unmet_events;
 }
 
+/// Adds the share of the windows met on the hosts that no step starves, in all and by group, to
+/// `verdict`. Returns the report's line.
+std::string judge_quiet_hosts(const RunResult& run, check::Verdict& verdict) {
+  struct Counts {
+    uint64_t window_count = 0;
+    uint64_t missed_count = 0;
+  };
+  std::map<std::string, Counts> counts_by_figure;
+  for (const check::DiskSummary& disk : run.summary.disks) {
+    const bool is_starved = std::ranges::any_of(run.steps, [&](const FaultStep& step) {
+      return step.action == "starve" && std::ranges::count(step.nodes, disk.info.host) > 0;
+    });
+    if (is_starved || disk.reservation.window_count == 0) {
+      continue;
+    }
+    for (const std::string& suffix : {std::string(), "." + disk.info.group}) {
+      Counts& counts = counts_by_figure["quiet_windows_met_share" + suffix];
+      counts.window_count += disk.reservation.window_count;
+      counts.missed_count += disk.reservation.missed_count;
+    }
+  }
+  std::string line;
+  for (const auto& [name, counts] : counts_by_figure) {
+    const uint64_t met_count = counts.window_count - counts.missed_count;
+    verdict.figures[name] =
+        static_cast<double>(met_count) / static_cast<double>(counts.window_count);
+    line += fmt::format(
+        "{} {} of {}",
+        line.empty() ? "Windows met on quiet hosts:" : ", " + name.substr(name.find('.') + 1),
+        met_count, counts.window_count);
+  }
+  return line.empty() ? line : line + "\n";
+}
+
 std::vector<std::string> list_failures(const Scenario& scenario, const check::Verdict& verdict) {
   std::vector<std::string> failures;
   std::vector<std::string> unbroken = scenario.broken_promises;
@@ -58,6 +92,7 @@ bool judge_run(const Scenario& scenario, RunResult run, const Path& output_direc
   check::Verdict verdict = check::judge_summary(
       run.summary, run.events ? std::optional(read_unmet_events(run)) : std::nullopt);
   std::string report = "\n" + check::format_report(run.summary, verdict);
+  report += judge_quiet_hosts(run, verdict);
   std::string separator = "From the pool's status and events: ";
   for (const auto& [name, value] : run.figures) {
     report += fmt::format("{}{} {:.3g}", std::exchange(separator, ", "), name, value);

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "base/checksum.h"
 #include "load/clock.h"
+#include "load/cpu_starvation.h"
 #include "load/interruption.h"
 
 namespace flowdisk::load {
@@ -52,6 +54,21 @@ void move_disks(const Administrator& administrator, const FaultStep& step, Gener
   });
 }
 
+/// `threads` has an entry for each starved node.
+void starve_nodes(const TestCluster& cluster, const FaultStep& step, uint64_t seed,
+                  std::map<std::string, std::jthread>& threads) {
+  for (const Json& node : Json::parse(cluster.control_nodes("ps", {"--json"}))) {
+    const std::string name = node.at("name");
+    seed = mix_bits(seed + 1);
+    if (std::ranges::count(step.nodes, name) > 0) {
+      threads.erase(name);
+      if (step.speed < 1) {
+        threads[name] = starve_process(node.at("pid"), step.speed, step.mean_pause_seconds, seed);
+      }
+    }
+  }
+}
+
 Arguments format_arguments(const FaultStep& step) {
   Arguments arguments = step.nodes;
   if (step.action == "cut-path") {
@@ -74,6 +91,7 @@ TimelineResult run_timeline(const Scenario& scenario, const TestCluster& cluster
   };
   TimelineResult result;
   double delay_seconds = 0;
+  std::map<std::string, std::jthread> starvation_threads;
   for (FaultStep step : scenario.steps) {
     sleep_until(generator.get_start_time() + from_seconds(step.time + delay_seconds));
     resolve_nodes(administrator, step, result);
@@ -84,6 +102,8 @@ TimelineResult run_timeline(const Scenario& scenario, const TestCluster& cluster
       delay_seconds += get_elapsed_seconds() - step.time;
     } else if (step.action == "move") {
       move_disks(administrator, step, generator);
+    } else if (step.action == "starve") {
+      starve_nodes(cluster, step, scenario.seed, starvation_threads);
     } else if (step.action == "command") {
       fmt::print(stderr, "{}", administrator.run_command(step.arguments));
     } else {
@@ -92,6 +112,9 @@ TimelineResult run_timeline(const Scenario& scenario, const TestCluster& cluster
     step.end_time = get_elapsed_seconds();
     result.figures["steps_after_workload"] += step.time > scenario.plan.duration ? 1 : 0;
     result.steps.push_back(std::move(step));
+  }
+  if (!starvation_threads.empty()) {
+    sleep_until(generator.get_start_time() + from_seconds(scenario.plan.duration));
   }
   return result;
 }

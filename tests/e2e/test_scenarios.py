@@ -108,6 +108,21 @@ def test_faults_cause_no_error_or_wrong_sector(tmp_path, timeline):
     assert figures["verified_sectors"] >= 12 * 2048
 
 
+def test_starved_nodes_are_paused_and_their_disks_are_not_on_quiet_hosts(tmp_path):
+    step = "action = 'starve', nodes = ['server-0', 'host-0'], speed = 0.5, pause_ms = 200"
+    arguments = ["run", write_scenario(tmp_path, [step])]
+    for name, host in [("starved", "host-0"), ("quiet", "host-1")]:
+        arguments.append(f"--set=group.{name}={{count=1, reservation=10, hosts='{host}'}}")
+    statuses, figures = run_and_judge(tmp_path, *arguments)
+    assert (statuses["P1"], statuses["P2"]) == ("held", "held")
+    assert (figures["errors"], figures["unanswered"]) == (0, 0)
+    assert figures["longest_stall_seconds"] >= 0.2
+    assert {name for name in figures if name.startswith("quiet")} == {
+        "quiet_windows_met_share",
+        "quiet_windows_met_share.quiet",
+    }
+
+
 def test_merged_summaries_expose_a_sector_that_another_client_overwrote(tmp_path, start_cluster):
     cluster = start_cluster(servers=3, managers=1, etcd=1)
     scenario = write_scenario(tmp_path)

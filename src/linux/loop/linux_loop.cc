@@ -87,6 +87,7 @@ class UringLoop final : public LinuxLoop {
   void run() override {
     while (!std::exchange(is_stopping_, false)) {
       const Time poll_time = wait_for_events();
+      rate_ += ring_->count_completions() / 0.02;
       ring_->run_completions();
       run_tasks(receive_tasks_);
       run_posted_tasks();
@@ -162,11 +163,31 @@ class UringLoop final : public LinuxLoop {
       ring_->poll();
       return start;
     }
+    static const Duration kT = [] {
+      std::string command;
+      std::getline(std::ifstream("/proc/self/cmdline"), command);
+      return 1us * atoi(getenv(command.contains(std::string("\0host\0", 6)) ? "FD_T" : "FD_TS") ?: "0");
+    }();
+    static const int kMode = atoi(getenv("FD_M") ?: "0");
+    bool done = false;
+    if (start < wake_time_ + kT && rate_ * to_seconds(kT) > 1) {
+      ring_->submit();
+      const Duration d = wake_time_ + kT - start;
+      timespec ts{0, d.count()};
+      if (kMode == 0) nanosleep(&ts, nullptr);
+      if (ring_->has_events() || has_posted_tasks_ || deadline <= now()) {
+        ring_->poll();
+        done = true;
+      }
+    }
+    if (done) {} else
     if (!should_poll_ || !poll_until(std::min(deadline, start + config_.poll_duration))) {
       sleep_until(deadline);
     }
     const Time end = now();
     update_utilization(end, false);
+    rate_ = rate_ / (1 + to_seconds(end - wake_time_) / 0.02);
+    wake_time_ = end;
     should_poll_ = end - start < config_.poll_duration;
     if (end - start < kMaxTimerLead / 2) {
       return start;
@@ -253,6 +274,8 @@ class UringLoop final : public LinuxLoop {
   bool is_stopping_ = false;
   bool should_poll_ = false;
   double utilization_ = 0;
+  double rate_ = 0;
+  Time wake_time_;
   Duration busy_time_{};
   /// At the latest `get_busy_time`.
   Duration measured_busy_time_{};

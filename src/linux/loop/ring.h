@@ -39,6 +39,7 @@ class Ring {
   void poll();
   /// Makes no system call.
   bool has_events() const;
+  unsigned count_completions() const { return io_uring_cq_ready(&ring_); }
   void run_completions();
 
  private:

@@ -7,6 +7,8 @@ namespace {
 
 /// See `SurplusBudget::set_nominal_rate`. An idle host can then send 1 MiB to two servers at once.
 constexpr double kNominalRate = 100'000;
+/// A closed loop's request waits for the whole delay, and its reply for half of it.
+const double kToleratedLatencyFraction = 1.0 / atoi(getenv("FD_F") ?: "6");
 
 void release_flow(QueuedJob& job) { static_cast<ScheduledFlow&>(job).handle_release(); }
 
@@ -23,6 +25,11 @@ class HostDispatcher final : public Dispatcher {
 
   std::unique_ptr<Flow> create_flow(DiskId disk, DiskSession& session, FlowShare share) override {
     return std::make_unique<ScheduledFlow>(context_, disk, session, share);
+  }
+
+  Duration get_delay_tolerance() const override {
+    return from_seconds(kToleratedLatencyFraction /
+                        std::max(1.0, context_.slot_rate.get_value(context_.loop.now())));
   }
 
  private:

@@ -11,6 +11,8 @@ constexpr double kFullDepthFraction = 0.75;
 /// The lateness at which the budgets settle. It absorbs jitter, and leaves most of the margin of
 /// 150 ms for a pause.
 constexpr double kTargetLatenessSeconds = 0.04;
+/// A Unix socket's default buffer holds at least this much.
+constexpr double kSocketUnits = 16;
 
 }  // namespace
 
@@ -71,6 +73,11 @@ bool HeadroomMeter::is_beyond_reach(Time now, Headroom headroom, bool includes_h
          (to_seconds(headroom.max_latency.get_value()) - to_seconds(kMinDelayTarget)) *
                  fragment_units_.get_sum(now) <
              unit_seconds;
+}
+
+double HeadroomMeter::compute_slot_rate(Time now) const {
+  return std::max(completed_count_.get_rate(now), completed_units_.get_rate(now) / kSocketUnits) /
+         std::max(1.0, peak_count_.get_value(now));
 }
 
 double HeadroomMeter::get_depth(Time now) const {

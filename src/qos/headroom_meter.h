@@ -31,6 +31,10 @@ class HeadroomMeter {
   /// See `RequestHints::is_beyond_reach`.
   bool is_beyond_reach(Time now, Headroom headroom, bool includes_host_delay) const;
 
+  /// Returns the requests per second that each slot of the recent peak depth carries. A large
+  /// request counts once for each part that its client's socket holds.
+  double compute_slot_rate(Time now) const;
+
  private:
   void integrate_depth(Time now);
   double get_depth(Time now) const;

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <ctime>
@@ -11,10 +12,12 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "base/checksum.h"
 #include "linux/file_descriptor.h"
 #include "linux/loop/contention_meter.h"
+#include "linux/loop/event_batcher.h"
 #include "linux/loop/ring.h"
 #include "linux/loop/timer_heap.h"
 #include "linux/loop/wake_timer.h"
@@ -54,6 +57,21 @@ ThreadTimes read_thread_times(Duration busy_time = {}) {
   return {busy_time, Duration(run_ns), Duration(wait_ns)};
 }
 
+CpuCounters read_cpu_counters() {
+  enum Column : uint8_t { kUser, kNice, kSystem, kIdle, kIoWait, kIrq, kSoftIrq, kSteal, kCount };
+  std::array<uint64_t, kCount> ticks{};
+  std::ifstream file("/proc/stat");
+  std::string label;
+  file >> label;
+  for (uint64_t& count : ticks) {
+    file >> count;
+  }
+  const ThreadTimes times = read_thread_times();
+  return {times.run_time, times.run_queue_time,
+          ticks[kUser] + ticks[kNice] + ticks[kSystem] + ticks[kIrq] + ticks[kSoftIrq],
+          ticks[kSteal]};
+}
+
 class UringLoop final : public LinuxLoop {
  public:
   UringLoop(const LoopConfig& config, std::unique_ptr<Ring> ring, FileDescriptor event)
@@ -87,8 +105,7 @@ class UringLoop final : public LinuxLoop {
   void run() override {
     while (!std::exchange(is_stopping_, false)) {
       const Time poll_time = wait_for_events();
-      rate_ += ring_->count_completions() / 0.02;
-      ring_->run_completions();
+      batcher_.record_events(utilization_time_, ring_->run_completions());
       run_tasks(receive_tasks_);
       run_posted_tasks();
       for (int round = 0; round < kMaxTimerRounds; ++round) {
@@ -127,6 +144,10 @@ class UringLoop final : public LinuxLoop {
     FLOWDISK_CHECK(sigaction(signal_number, &action, nullptr) == 0);
   }
 
+  void set_delay_tolerance(std::function<Duration()> get_tolerance) override {
+    get_delay_tolerance_ = std::move(get_tolerance);
+  }
+
   Ring& get_ring() override { return *ring_; }
   void add_receive_task(Task task) override { receive_tasks_.push_back(std::move(task)); }
   void add_flush_task(Task task) override { flush_tasks_.push_back(std::move(task)); }
@@ -163,31 +184,12 @@ class UringLoop final : public LinuxLoop {
       ring_->poll();
       return start;
     }
-    static const Duration kT = [] {
-      std::string command;
-      std::getline(std::ifstream("/proc/self/cmdline"), command);
-      return 1us * atoi(getenv(command.contains(std::string("\0host\0", 6)) ? "FD_T" : "FD_TS") ?: "0");
-    }();
-    static const int kMode = atoi(getenv("FD_M") ?: "0");
-    bool done = false;
-    if (start < wake_time_ + kT && rate_ * to_seconds(kT) > 1) {
-      ring_->submit();
-      const Duration d = wake_time_ + kT - start;
-      timespec ts{0, d.count()};
-      if (kMode == 0) nanosleep(&ts, nullptr);
-      if (ring_->has_events() || has_posted_tasks_ || deadline <= now()) {
-        ring_->poll();
-        done = true;
-      }
-    }
-    if (done) {} else
-    if (!should_poll_ || !poll_until(std::min(deadline, start + config_.poll_duration))) {
+    if (should_poll_ ? !poll_until(std::min(deadline, start + config_.poll_duration))
+                     : !wait_for_batch(start, deadline)) {
       sleep_until(deadline);
     }
-    const Time end = now();
+    const Time end = wake_time_ = now();
     update_utilization(end, false);
-    rate_ = rate_ / (1 + to_seconds(end - wake_time_) / 0.02);
-    wake_time_ = end;
     should_poll_ = end - start < config_.poll_duration;
     if (end - start < kMaxTimerLead / 2) {
       return start;
@@ -201,6 +203,29 @@ class UringLoop final : public LinuxLoop {
     busy_time_ += was_busy ? elapsed : Duration{};
     const double weight = to_seconds(elapsed) / to_seconds(kUtilizationTimeConstant);
     utilization_ = (utilization_ + (was_busy ? weight : 0)) / (1 + weight);
+  }
+
+  /// Sleeps until the next batch is due. Returns false if it did not, or if no event arrived.
+  bool wait_for_batch(Time start, Time deadline) {
+    if (!get_delay_tolerance_ || config_.poll_duration > 0ns) {
+      return false;
+    }
+    if (batcher_.needs_counters(start)) {
+      batcher_.record_counters(start, read_cpu_counters());
+    }
+    if (batcher_.compute_interval(EventBatcher::kMaxInterval) == 0ns) {
+      return false;
+    }
+    const Time batch_time = wake_time_ + batcher_.compute_interval(get_delay_tolerance_());
+    if (batch_time <= start) {
+      return false;
+    }
+    ring_->submit();
+    // Outside the ring's wait, no event wakes this thread, which also saves its sender an interrupt.
+    std::this_thread::sleep_for(batch_time - start);
+    const bool has_events = ring_->has_events() || has_posted_tasks_ || deadline <= batch_time;
+    ring_->poll();
+    return has_events;
   }
 
   /// Returns false if no event arrived.
@@ -274,8 +299,6 @@ class UringLoop final : public LinuxLoop {
   bool is_stopping_ = false;
   bool should_poll_ = false;
   double utilization_ = 0;
-  double rate_ = 0;
-  Time wake_time_;
   Duration busy_time_{};
   /// At the latest `get_busy_time`.
   Duration measured_busy_time_{};
@@ -283,6 +306,10 @@ class UringLoop final : public LinuxLoop {
   Time utilization_time_ = now();
   ContentionMeter contention_;
   Time next_sample_time_;
+  EventBatcher batcher_;
+  std::function<Duration()> get_delay_tolerance_;
+  /// The end of the latest wait.
+  Time wake_time_;
 
   alignas(64) std::mutex posted_mutex_;
   std::vector<Task> posted_tasks_;

@@ -1,6 +1,7 @@
 // The production event loop. It needs io_uring of Linux 6.1 or later.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "base/error.h"
@@ -32,6 +33,10 @@ class LinuxLoop : public EventLoop {
   /// Runs `on_signal` on the loop's thread for each delivery of `signal_number`, for example
   /// SIGTERM. At most one loop of a process may handle signals.
   virtual void handle_signal(int signal_number, Task on_signal) = 0;
+  /// While the thread is short of CPU time, the loop may delay events and timers to handle them in
+  /// batches, by at most the result of `get_tolerance`. It never does so with an empty function,
+  /// which is the default, or with a `poll_duration`.
+  virtual void set_delay_tolerance(std::function<Duration()> get_tolerance) = 0;
 
   // For the other modules in this directory. An iteration waits, then runs completions, receive
   // tasks, posted tasks, timers and flush tasks. A task that is added during or after its own phase

@@ -107,8 +107,9 @@ bool Ring::has_events() const {
          (IO_URING_READ_ONCE(*ring_.sq.kflags) & (IORING_SQ_TASKRUN | IORING_SQ_CQ_OVERFLOW)) != 0;
 }
 
-void Ring::run_completions() {
-  for (unsigned count = io_uring_cq_ready(&ring_); count > 0; --count) {
+uint32_t Ring::run_completions() {
+  const uint32_t completion_count = io_uring_cq_ready(&ring_);
+  for (uint32_t count = completion_count; count > 0; --count) {
     const io_uring_cqe& completion = ring_.cq.cqes[*ring_.cq.khead & ring_.cq.ring_mask];
     const uint64_t id = completion.user_data;
     const int result = completion.res;
@@ -127,6 +128,7 @@ void Ring::run_completions() {
       free_slots_.push_back(index);
     }
   }
+  return completion_count;
 }
 
 io_uring_sqe* Ring::get_submission() {

@@ -39,8 +39,8 @@ class Ring {
   void poll();
   /// Makes no system call.
   bool has_events() const;
-  unsigned count_completions() const { return io_uring_cq_ready(&ring_); }
-  void run_completions();
+  /// Returns their number.
+  uint32_t run_completions();
 
  private:
   struct Slot {

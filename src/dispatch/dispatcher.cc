@@ -8,7 +8,7 @@ namespace {
 /// See `SurplusBudget::set_nominal_rate`. An idle host can then send 1 MiB to two servers at once.
 constexpr double kNominalRate = 100'000;
 /// A closed loop's request waits for the whole delay, and its reply for half of it.
-const double kToleratedLatencyFraction = 1.0 / atoi(getenv("FD_F") ?: "6");
+constexpr double kToleratedLatencyFraction = 1.0 / 6;
 
 void release_flow(QueuedJob& job) { static_cast<ScheduledFlow&>(job).handle_release(); }
 

@@ -230,7 +230,6 @@ class NodeProcess {
                                    .get_cpu_time = read_thread_cpu_time,
                                    .revocations = revocations_->get_list()},
                                   [this](const Error& error) { stop_with_error(error); });
-    loop_->set_delay_tolerance([t = 1us * atoi(getenv("FD_TS") ?: "0")] { return t; });
     loop_->handle_signal(SIGTERM, [&] { server->prepare_stop([this] { loop_->stop(); }); });
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {
@@ -285,7 +284,7 @@ class NodeProcess {
     });
     heartbeat_timer.start_after(0s);
     agent_ = agent.get();
-    if (!getenv("FD_OFF")) loop_->set_delay_tolerance([this] { return agent_->get_delay_tolerance(); });
+    loop_->set_delay_tolerance([this] { return agent_->get_delay_tolerance(); });
     ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
     run_loop([&](const InjectedFaults& faults) {
       if (faults.cut_paths.empty()) {

@@ -8,6 +8,7 @@ import argparse
 import collections
 import contextlib
 import json
+import os
 import subprocess
 import tempfile
 import time
@@ -55,7 +56,9 @@ def measure_roles(directory: str, seconds: float) -> list[str]:
     lines = ["| Role | Processes | Cores | Waiting cores | Time slices/s |"]
     for role, rows in sorted(rates.items()):
         run, wait, slices = (sum(column) for column in zip(*rows))
-        lines.append(f"| {role} | {len(rows)} | {run / 1e9:.2f} | {wait / 1e9:.2f} | {slices:.0f} |")
+        lines.append(
+            f"| {role} | {len(rows)} | {run / 1e9:.2f} | {wait / 1e9:.2f} | {slices:.0f} |"
+        )
     return [*lines, f"stolen cores: {(psutil.cpu_times().steal - start_steal) / seconds:.2f}"]
 
 
@@ -66,8 +69,9 @@ def main() -> None:
     options, arguments = parser.parse_known_args()
     with tempfile.TemporaryDirectory(prefix="fleet-") as directory:
         output = Path(directory) / "output"
-        command = ["env", f"TMPDIR={directory}", LOAD_PROGRAM, "run", *arguments, "--output", output]
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as load:
+        command = [LOAD_PROGRAM, "run", *arguments, "--output", output]
+        environment = {**os.environ, "TMPDIR": directory}
+        with subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True) as load:
             assert load.stderr is not None
             lines = []
             for line in load.stderr:

@@ -51,8 +51,8 @@ void EventBatcher::record_counters(Time now, const CpuCounters& counters) {
 
 Duration EventBatcher::compute_interval(Duration tolerance) const {
   const double share = (shortage_ - kMinShortage) / (kFullShortage - kMinShortage);
-  const double seconds = std::min(to_seconds(tolerance),
-                                  std::clamp(share, 0.0, 1.0) * to_seconds(kMaxInterval));
+  const double seconds =
+      std::min(to_seconds(tolerance), std::clamp(share, 0.0, 1.0) * to_seconds(kMaxInterval));
   return event_rate_ * seconds < kMinBatchEventCount
              ? Duration{}
              : from_seconds(std::min(seconds, kMaxBatchEventCount / event_rate_));

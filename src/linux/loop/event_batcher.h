@@ -23,7 +23,7 @@ class EventBatcher {
 
   /// Counts the events of one iteration.
   void record_events(Time now, uint32_t event_count);
-  /// Returns true if `record_counters` is due. It never is while the events are too few for a batch.
+  /// Returns true if `record_counters` is due, and the events suffice for a batch.
   bool needs_counters(Time now) const;
   void record_counters(Time now, const CpuCounters& counters);
   /// Returns the minimum time from one wake-up to the next, at most `tolerance`. 0 if the thread

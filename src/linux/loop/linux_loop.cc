@@ -221,7 +221,7 @@ class UringLoop final : public LinuxLoop {
       return false;
     }
     ring_->submit();
-    // Outside the ring's wait, no event wakes this thread, which also saves its sender an interrupt.
+    // Outside the ring's wait no event wakes this thread, which saves the sender an interrupt too.
     std::this_thread::sleep_for(batch_time - start);
     const bool has_events = ring_->has_events() || has_posted_tasks_ || deadline <= batch_time;
     ring_->poll();

@@ -10,14 +10,23 @@ constexpr Duration kRateTimeConstant = 20ms;
 constexpr Duration kCounterInterval = 250ms;
 /// Counters that are further apart describe another load.
 constexpr Duration kMaxCounterAge = 4 * kCounterInterval;
-/// The interval grows from 0 to its maximum between these shortages. The first is above the latency
-/// of wake-ups on an idle machine, and the second is that of a machine that is 70% busy.
+/// The interval grows from 0 to its maximum between these shortages. The first is above the time
+/// that a hypervisor takes from a quiet machine.
 constexpr double kMinShortage = 0.3;
 constexpr double kFullShortage = 0.8;
+/// Between these shares of the processors' time, a wait in a run queue begins to count. Below them,
+/// it is the scheduler's choice, and batches would only add latency.
+constexpr double kMinLoad = 0.6;
+constexpr double kFullLoad = 0.8;
 /// A timer's wake-up costs more than an event's, so a smaller batch saves nothing.
 constexpr double kMinBatchEventCount = 3;
 /// A larger batch saves little more.
 constexpr double kMaxBatchEventCount = 16;
+
+/// Returns 0 up to `low`, and 1 from `high`.
+double interpolate(double value, double low, double high) {
+  return std::clamp((value - low) / (high - low), 0.0, 1.0);
+}
 
 }  // namespace
 
@@ -39,20 +48,20 @@ void EventBatcher::record_counters(Time now, const CpuCounters& counters) {
     shortage_ = 0;
     return;
   }
-  const double queue_ratio = to_seconds(counters.run_queue_time - previous.run_queue_time) /
+  const auto used = static_cast<double>(counters.used_ticks - previous.used_ticks);
+  const auto idle = static_cast<double>(std::max(0L, counters.idle_ticks - previous.idle_ticks));
+  const auto stolen =
+      static_cast<double>(std::max(0L, counters.stolen_ticks - previous.stolen_ticks));
+  const double queue_ratio = interpolate(1 - idle / (used + idle + stolen), kMinLoad, kFullLoad) *
+                             to_seconds(counters.run_queue_time - previous.run_queue_time) /
                              to_seconds(counters.run_time - previous.run_time);
-  const double stolen_ratio =
-      static_cast<double>(std::max(counters.stolen_ticks, previous.stolen_ticks) -
-                          previous.stolen_ticks) /
-      static_cast<double>(counters.used_ticks - previous.used_ticks);
   // The bound lets the interval end within a second after the shortage.
-  shortage_ = (shortage_ + std::min(queue_ratio + stolen_ratio, 3 * kFullShortage)) / 2;
+  shortage_ = (shortage_ + std::min(queue_ratio + stolen / used, 3 * kFullShortage)) / 2;
 }
 
 Duration EventBatcher::compute_interval(Duration tolerance) const {
-  const double share = (shortage_ - kMinShortage) / (kFullShortage - kMinShortage);
-  const double seconds =
-      std::min(to_seconds(tolerance), std::clamp(share, 0.0, 1.0) * to_seconds(kMaxInterval));
+  const double share = interpolate(shortage_, kMinShortage, kFullShortage);
+  const double seconds = std::min(to_seconds(tolerance), share * to_seconds(kMaxInterval));
   return event_rate_ * seconds < kMinBatchEventCount
              ? Duration{}
              : from_seconds(std::min(seconds, kMaxBatchEventCount / event_rate_));

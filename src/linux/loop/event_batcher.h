@@ -11,10 +11,10 @@ namespace flowdisk {
 struct CpuCounters {
   Duration run_time{};
   Duration run_queue_time{};
-  /// Clock ticks of all processors: those in which one ran, and in which the hypervisor made it
-  /// wait.
-  uint64_t used_ticks = 0;
-  uint64_t stolen_ticks = 0;
+  /// Clock ticks of the processors that the thread may use.
+  int64_t used_ticks = 0;
+  int64_t idle_ticks = 0;
+  int64_t stolen_ticks = 0;
 };
 
 class EventBatcher {

@@ -1,6 +1,7 @@
 #include "linux/loop/linux_loop.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
@@ -59,17 +60,26 @@ ThreadTimes read_thread_times(Duration busy_time = {}) {
 
 CpuCounters read_cpu_counters() {
   enum Column : uint8_t { kUser, kNice, kSystem, kIdle, kIoWait, kIrq, kSoftIrq, kSteal, kCount };
-  std::array<uint64_t, kCount> ticks{};
-  std::ifstream file("/proc/stat");
-  std::string label;
-  file >> label;
-  for (uint64_t& count : ticks) {
-    file >> count;
-  }
   const ThreadTimes times = read_thread_times();
-  return {times.run_time, times.run_queue_time,
-          ticks[kUser] + ticks[kNice] + ticks[kSystem] + ticks[kIrq] + ticks[kSoftIrq],
-          ticks[kSteal]};
+  CpuCounters counters{times.run_time, times.run_queue_time};
+  cpu_set_t allowed_set{};
+  const bool has_set = sched_getaffinity(0, sizeof(allowed_set), &allowed_set) == 0;
+  std::ifstream file("/proc/stat");
+  // The first line has the sums, and the next ones start with "cpu" and a processor's index.
+  for (std::string label; file.ignore(kKiB, '\n') >> label && label.starts_with("cpu");) {
+    if (has_set && !CPU_ISSET(std::strtoul(&label[3], nullptr, 10), &allowed_set)) {
+      continue;
+    }
+    std::array<int64_t, kCount> ticks{};
+    for (int64_t& count : ticks) {
+      file >> count;
+    }
+    counters.used_ticks +=
+        ticks[kUser] + ticks[kNice] + ticks[kSystem] + ticks[kIrq] + ticks[kSoftIrq];
+    counters.idle_ticks += ticks[kIdle] + ticks[kIoWait];
+    counters.stolen_ticks += ticks[kSteal];
+  }
+  return counters;
 }
 
 class UringLoop final : public LinuxLoop {

@@ -14,7 +14,8 @@ class EventBatcherTest : public testing::Test {
       counters.run_time += 200us;
       counters.run_queue_time += from_seconds(queue_ratio * to_seconds(200us));
       counters.used_ticks += 10;
-      counters.stolen_ticks += static_cast<uint64_t>(10 * stolen_ratio);
+      counters.idle_ticks += idle_ticks_per_ms;
+      counters.stolen_ticks += static_cast<int64_t>(10 * stolen_ratio);
       batcher.record_events(now, events_per_ms);
       if (batcher.needs_counters(now)) {
         batcher.record_counters(now, counters);
@@ -25,6 +26,7 @@ class EventBatcherTest : public testing::Test {
 
   Time now{1h};
   CpuCounters counters;
+  int idle_ticks_per_ms = 1;
   int sample_count = 0;
   EventBatcher batcher;
 };
@@ -41,7 +43,14 @@ TEST_F(EventBatcherTest, BatchesOnlyWhileTheThreadWaitsForACore) {
   EXPECT_EQ(batcher.compute_interval(1s), 0ns);
 }
 
+TEST_F(EventBatcherTest, IgnoresTheRunQueueBesideIdleProcessors) {
+  idle_ticks_per_ms = 10;
+  run_for(5s, 5, /*queue_ratio=*/2);
+  EXPECT_EQ(batcher.compute_interval(1s), 0ns);
+}
+
 TEST_F(EventBatcherTest, CountsStolenTime) {
+  idle_ticks_per_ms = 10;
   run_for(1s, 5, /*queue_ratio=*/0, /*stolen_ratio=*/1.5);
   EXPECT_EQ(batcher.compute_interval(1s), EventBatcher::kMaxInterval);
 }

@@ -27,9 +27,13 @@ class HostDispatcher final : public Dispatcher {
     return std::make_unique<ScheduledFlow>(context_, disk, session, share);
   }
 
-  Duration get_delay_tolerance() const override {
-    return from_seconds(kToleratedLatencyFraction /
-                        std::max(1.0, context_.slot_rate.get_value(context_.loop.now())));
+  Duration compute_delay_tolerance() const override {
+    const Time now = context_.loop.now();
+    double slot_rate = 1;
+    for (const auto& [id, flow] : context_.flows) {
+      slot_rate = std::max(slot_rate, flow->compute_slot_rate(now));
+    }
+    return from_seconds(kToleratedLatencyFraction / slot_rate);
   }
 
  private:

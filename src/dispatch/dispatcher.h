@@ -103,7 +103,7 @@ class Dispatcher {
   /// `session` outlives the flow, and the flow is destroyed before the dispatcher.
   virtual std::unique_ptr<Flow> create_flow(DiskId disk, DiskSession& session, FlowShare share) = 0;
   /// Returns the wait for the agent's loop that costs a closed loop at most a quarter of its rate.
-  virtual Duration get_delay_tolerance() const = 0;
+  virtual Duration compute_delay_tolerance() const = 0;
 };
 
 /// Takes over `pool`'s progress callback.

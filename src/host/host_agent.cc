@@ -90,7 +90,9 @@ class Agent final : public HostAgent {
   }
 
   bool is_manager_connected() const override { return manager_->is_connected(); }
-  Duration get_delay_tolerance() const override { return dispatcher_->get_delay_tolerance(); }
+  Duration compute_delay_tolerance() const override {
+    return dispatcher_->compute_delay_tolerance();
+  }
 
   void set_holder_problem(std::string problem) override {
     if (problem != holder_problem_) {

@@ -50,8 +50,8 @@ class HostAgent {
   virtual pb::ExportList::Export find_export(std::string_view path) const = 0;
   virtual pb::ExportList list_exports() const = 0;
   virtual bool is_manager_connected() const = 0;
-  /// See `Dispatcher::get_delay_tolerance`.
-  virtual Duration get_delay_tolerance() const = 0;
+  /// See `Dispatcher::compute_delay_tolerance`.
+  virtual Duration compute_delay_tolerance() const = 0;
   /// Makes the pool's status show `problem`, a `SocketHolder::get_problem`, unless it is empty.
   virtual void set_holder_problem(std::string problem) = 0;
   /// Runs `task` once the exports that the agent has restored or received so far have started.

@@ -284,7 +284,7 @@ class NodeProcess {
     });
     heartbeat_timer.start_after(0s);
     agent_ = agent.get();
-    loop_->set_delay_tolerance([this] { return agent_->get_delay_tolerance(); });
+    loop_->set_delay_tolerance([this] { return agent_->compute_delay_tolerance(); });
     ExportListServer export_list(*loop_, *network_, self_.socket_directory.native(), *agent);
     run_loop([&](const InjectedFaults& faults) {
       if (faults.cut_paths.empty()) {

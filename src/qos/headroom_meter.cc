@@ -76,8 +76,10 @@ bool HeadroomMeter::is_beyond_reach(Time now, Headroom headroom, bool includes_h
 }
 
 double HeadroomMeter::compute_slot_rate(Time now) const {
-  return std::max(completed_count_.get_rate(now), completed_units_.get_rate(now) / kSocketUnits) /
-         std::max(1.0, peak_count_.get_value(now));
+  const double depth = get_depth(now);
+  const double rate =
+      std::max(completed_count_.get_rate(now), completed_units_.get_rate(now) / kSocketUnits);
+  return depth > 0 ? rate / depth : 0;
 }
 
 double HeadroomMeter::get_depth(Time now) const {

@@ -34,6 +34,7 @@ constexpr int kMaxTimerRounds = 4;
 constexpr Duration kMaxTimerLead = 50ms;
 
 constexpr Duration kUtilizationTimeConstant = 2ms;
+constexpr Duration kToleranceLifetime = 25ms;
 
 std::atomic<uint64_t> pending_signals;
 std::atomic<int> signal_event_descriptor = -1;
@@ -226,7 +227,11 @@ class UringLoop final : public LinuxLoop {
     if (batcher_.compute_interval(EventBatcher::kMaxInterval) == 0ns) {
       return false;
     }
-    const Time batch_time = wake_time_ + batcher_.compute_interval(get_delay_tolerance_());
+    if (start >= tolerance_expiry_) {
+      tolerance_expiry_ = start + kToleranceLifetime;
+      delay_tolerance_ = get_delay_tolerance_();
+    }
+    const Time batch_time = wake_time_ + batcher_.compute_interval(delay_tolerance_);
     if (batch_time <= start) {
       return false;
     }
@@ -318,6 +323,8 @@ class UringLoop final : public LinuxLoop {
   Time next_sample_time_;
   EventBatcher batcher_;
   std::function<Duration()> get_delay_tolerance_;
+  Duration delay_tolerance_{};
+  Time tolerance_expiry_;
   /// The end of the latest wait.
   Time wake_time_;
 

@@ -35,7 +35,7 @@ class LinuxLoop : public EventLoop {
   virtual void handle_signal(int signal_number, Task on_signal) = 0;
   /// While the thread is short of CPU time, the loop may delay events and timers to handle them in
   /// batches, by at most the result of `get_tolerance`. It never does so with an empty function,
-  /// which is the default, or with a `poll_duration`.
+  /// which is the default, or with a `poll_duration`. It reuses a result for 25 ms.
   virtual void set_delay_tolerance(std::function<Duration()> get_tolerance) = 0;
 
   // For the other modules in this directory. An iteration waits, then runs completions, receive

@@ -39,7 +39,8 @@ class Ring {
   void poll();
   /// Makes no system call.
   bool has_events() const;
-  void run_completions();
+  /// Returns their number.
+  uint32_t run_completions();
 
  private:
   struct Slot {

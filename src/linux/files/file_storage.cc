@@ -15,6 +15,7 @@
 #include "base/object_pool.h"
 #include "linux/files/device_geometry.h"
 #include "linux/files/file_operations.h"
+#include "linux/files/initializing_storage.h"
 #include "linux/loop/ring.h"
 
 namespace flowdisk {
@@ -256,12 +257,14 @@ Result<std::unique_ptr<Storage>> open_file_storage(
       return std::unexpected(synced.error());
     }
   }
+  std::vector<bool> is_chunk_unwritten = find_unwritten_chunks(*file);
   const auto create_storage = [shared = std::make_shared<const FileDescriptor>(std::move(*file)),
                                path, size](LinuxLoop& owner) -> std::unique_ptr<Storage> {
     return std::make_unique<FileStorage>(owner, shared, path, size - size % kStorageAlignment);
   };
-  return threshold ? create_threaded_storage(loop, create_storage, *threshold)
-                   : create_storage(loop);
+  return create_initializing_storage(
+      threshold ? create_threaded_storage(loop, create_storage, *threshold) : create_storage(loop),
+      std::move(is_chunk_unwritten));
 }
 
 }  // namespace flowdisk

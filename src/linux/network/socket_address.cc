@@ -107,6 +107,11 @@ void set_dscp(int socket, uint8_t dscp) {
   setsockopt(socket, SOL_SOCKET, SO_PRIORITY, &priority, sizeof(priority));
 }
 
+void delay_acknowledgments(int socket) {
+  const int is_enabled = 0;
+  setsockopt(socket, IPPROTO_TCP, TCP_QUICKACK, &is_enabled, sizeof(is_enabled));
+}
+
 Error make_socket_error(int error_number, std::string_view action, std::string_view address) {
   Error error = make_system_error(error_number, action, address).error();
   if (error.code != ErrorCode::kConnectionRefused) {

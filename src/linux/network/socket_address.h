@@ -43,6 +43,10 @@ FileDescriptor create_tcp_socket(const SocketAddress& address);
 /// the local queueing discipline. Has no effect on a Unix socket.
 void set_dscp(int socket, uint8_t dscp);
 
+/// Lets the next data that the TCP `socket` sends carry the acknowledgment of what it receives
+/// until then. The kernel ends this mode when it has waited 40 ms for such data.
+void delay_acknowledgments(int socket);
+
 /// Like `make_system_error`, with the code `kConnectionRefused` or `kUnavailable`.
 Error make_socket_error(int error_number, std::string_view action, std::string_view address);
 

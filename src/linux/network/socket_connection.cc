@@ -12,6 +12,8 @@ namespace {
 
 /// An I/O thread delays no event, so it transfers several batches for one wake-up.
 constexpr int kOffloadedBatchCount = 4;
+/// Half of the kernel's timeout for a delayed acknowledgment. See journal/fewer-packets.md.
+constexpr Duration kMinIdleTime = 20ms;
 
 enum class TransferState : uint8_t { kIdle, kScheduled, kRunning };
 
@@ -19,12 +21,13 @@ enum class TransferState : uint8_t { kIdle, kScheduled, kRunning };
 /// only the transport and the result of their own transfer.
 class Stream final : public std::enable_shared_from_this<Stream> {
  public:
-  Stream(Ring& ring, TransferExecutor& executor, EstablishedSocket socket)
-      : executor_(executor),
+  Stream(LinuxLoop& loop, TransferExecutor& executor, EstablishedSocket socket)
+      : loop_(loop),
+        executor_(executor),
         is_local_(socket.peer.role == Role::kLocal),
         transport_(std::in_place, std::move(socket)),
-        read_watch_(ring, [this](uint32_t events) { handle_readable(events); }),
-        write_watch_(ring, [this](uint32_t) { schedule_send(); }) {
+        read_watch_(loop.get_ring(), [this](uint32_t events) { handle_readable(events); }),
+        write_watch_(loop.get_ring(), [this](uint32_t) { schedule_send(); }) {
     read_watch_.start_repeating(transport_->get_descriptor(), POLLIN | POLLRDHUP);
   }
 
@@ -145,6 +148,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     }
     receive_state_ = TransferState::kRunning;
     is_readable_ = false;
+    activity_time_ = loop_.now();
     return true;
   }
 
@@ -196,6 +200,11 @@ class Stream final : public std::enable_shared_from_this<Stream> {
       return false;
     }
     send_state_ = TransferState::kRunning;
+    // After an idle period, the kernel would acknowledge the reply in a packet of its own.
+    if (const Time now = loop_.now(); !is_local_ && now - activity_time_ >= kMinIdleTime) {
+      activity_time_ = now;
+      delay_acknowledgments(transport_->get_descriptor());
+    }
     transport_->refill_from(queue_);
     transport_bytes_ = transport_->get_unsent_bytes();
     return true;
@@ -234,6 +243,7 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     return *handler_;
   }
 
+  LinuxLoop& loop_;
   TransferExecutor& executor_;
   const bool is_local_;
   std::optional<SocketTransport> transport_;
@@ -245,6 +255,8 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   SendQueue queue_;
   /// The transport's unsent bytes before or after its last send.
   size_t transport_bytes_ = 0;
+  /// Of the latest receive or `delay_acknowledgments`.
+  Time activity_time_;
   TransferState receive_state_ = TransferState::kIdle;
   TransferState send_state_ = TransferState::kIdle;
   uint8_t dscp_ = 0;
@@ -259,11 +271,11 @@ class Stream final : public std::enable_shared_from_this<Stream> {
 
 class SocketConnection final : public Connection {
  public:
-  SocketConnection(Ring& ring, TransferExecutor& executor, EstablishedSocket socket,
+  SocketConnection(LinuxLoop& loop, TransferExecutor& executor, EstablishedSocket socket,
                    uint8_t priority_dscp)
       : peer_(socket.peer),
         priority_dscp_(priority_dscp),
-        stream_(std::make_shared<Stream>(ring, executor, std::move(socket))) {}
+        stream_(std::make_shared<Stream>(loop, executor, std::move(socket))) {}
   ~SocketConnection() override { stream_->close(); }
 
   void set_handler(ConnectionHandler& handler) override { stream_->set_handler(handler); }
@@ -288,8 +300,7 @@ class SocketConnection final : public Connection {
 std::unique_ptr<Connection> create_socket_connection(LinuxLoop& loop, TransferExecutor& executor,
                                                      EstablishedSocket socket,
                                                      uint8_t priority_dscp) {
-  return std::make_unique<SocketConnection>(loop.get_ring(), executor, std::move(socket),
-                                            priority_dscp);
+  return std::make_unique<SocketConnection>(loop, executor, std::move(socket), priority_dscp);
 }
 
 }  // namespace flowdisk

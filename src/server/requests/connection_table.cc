@@ -57,7 +57,13 @@ void ConnectionTable::add_connection(std::unique_ptr<Connection> accepted) {
   };
   callbacks.on_closed = [this, id](const Error& error) { handle_error(id, error); };
   connection->resume_timer.emplace(context_.loop, [this, id] { resume_frames(id); });
-  connection->on_send = [this](size_t data_bytes) { speed_.record_reply(data_bytes); };
+  connection->on_send = [this, &sender = *connection](size_t data_bytes) {
+    speed_.record_reply(data_bytes);
+    // The notice shares the packet of this frame.
+    if (std::exchange(sender.needs_load_notice, false)) {
+      sender.send(MessageType::kClient, create_unsolicited_notice(context_));
+    }
+  };
   callbacks.on_drained = [connection] { connection->update_backpressure(); };
   connection->channel = std::make_unique<Channel>(std::move(accepted), std::move(callbacks));
   connection->activity_number = ++activity_count_;
@@ -102,12 +108,13 @@ void ConnectionTable::notify_hosts_since(Time frame_time) {
 
 // The load only serves to explain a missed reservation, and to tell a forwarder's queue from this
 // server's.
-void ConnectionTable::update_load_notice(InboundConnection& connection, const Frame& request) {
+void ConnectionTable::update_load_notice(InboundConnection& connection,
+                                         const Frame& request) const {
   if (connection.load_version != load_version_ &&
       (connection.channel->get_peer().role != Role::kHost ||
        request.decode<IoRequest>().value_or(IoRequest{}).deadline_delay_us != kNoDeadline)) {
     connection.load_version = load_version_;
-    connection.send(MessageType::kClient, create_unsolicited_notice(context_));
+    connection.needs_load_notice = true;
   }
 }
 

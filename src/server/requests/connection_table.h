@@ -25,7 +25,8 @@ class ConnectionTable {
   void notify_all_hosts() { notify_hosts_since(Time::min()); }
   /// The same for the connections that have recently sent a frame.
   void notify_active_hosts();
-  /// The same for each host at its next request with a deadline, and for each forwarder.
+  /// The same with the first frame after a host's next request with a deadline, or a forwarder's
+  /// next request.
   void invalidate_load_notices() { ++load_version_; }
   /// Counts the hosts that have a direct connection.
   uint32_t count_hosts() const;
@@ -36,7 +37,7 @@ class ConnectionTable {
   using SharedConnection = std::shared_ptr<InboundConnection>;
 
   void notify_hosts_since(Time frame_time);
-  void update_load_notice(InboundConnection& connection, const Frame& request);
+  void update_load_notice(InboundConnection& connection, const Frame& request) const;
   void handle_error(uint64_t id, const Error& error);
   void resume_frames(uint64_t id);
   Result<> handle_frame(uint64_t id, const SharedConnection& connection, Frame& frame);

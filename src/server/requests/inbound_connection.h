@@ -33,6 +33,8 @@ class InboundConnection {
   Time frame_time = Time::min();
   /// `ConnectionTable::load_version_` at the latest notice that a request caused.
   uint64_t load_version = 0;
+  /// That notice follows the next frame that is sent.
+  bool needs_load_notice = false;
   /// Higher for a connection whose latest frame, or whose start, is more recent.
   uint64_t activity_number = 0;
   uint64_t io_reply_count = 0;

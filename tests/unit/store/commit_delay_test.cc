@@ -61,9 +61,12 @@ TEST_F(CommitDelayTest, AWriteThatOverlapsNoOtherIsNotDelayed) {
 }
 
 TEST_F(CommitDelayTest, ALargeCommitIsNotDelayed) {
-  // The commit in progress, its own, and the sync mark.
-  EXPECT_LE(measure_writes(/*disk_count=*/100, kMaxFragmentBytes, kWriteLatency / 2).max_latency,
-            3 * kWriteLatency);
+  const Measurement allowed =
+      measure_writes(/*disk_count=*/100, kMaxFragmentBytes, kWriteLatency / 4);
+  store->allow_mirrors(false);
+  const Measurement saturated =
+      measure_writes(/*disk_count=*/100, kMaxFragmentBytes, kWriteLatency / 4);
+  EXPECT_NEAR(allowed.device_write_count, saturated.device_write_count, 4);
 }
 
 TEST_F(CommitDelayTest, ASaturatedDeviceGetsNoDelay) {

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include "base/prefetch.h"
 #include "linux/loop/ring.h"
 #include "linux/network/socket_address.h"
 
@@ -127,6 +128,8 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   };
 
   void handle_readable(uint32_t events) {
+    // With hundreds of connections, none is in the cache at its next request.
+    prefetch_object(*this);
     is_readable_ = true;
     has_hung_up_ |= is_local_ && (events & POLLHUP) != 0;
     is_peer_done_ |= (events & (POLLRDHUP | POLLHUP | POLLERR)) != 0;
@@ -137,6 +140,11 @@ class Stream final : public std::enable_shared_from_this<Stream> {
     if (is_readable_ && (is_reading_ || has_hung_up_) && !is_closed_ &&
         receive_state_ == TransferState::kIdle) {
       receive_state_ = TransferState::kScheduled;
+      __builtin_prefetch(handler_);
+      if (const TlsStream* const tls = transport_->get_tls()) {
+        prefetch_object(*tls);
+        tls->prefetch_receive_key();
+      }
       executor_.schedule_receive({shared_from_this(), &receiver_}, is_surplus_);
     }
   }
@@ -191,6 +199,9 @@ class Stream final : public std::enable_shared_from_this<Stream> {
   void schedule_send() {
     if (send_state_ == TransferState::kIdle && !write_watch_.is_pending()) {
       send_state_ = TransferState::kScheduled;
+      if (!is_closed_ && transport_->is_encrypted()) {
+        transport_->get_tls()->prefetch_send_key();
+      }
       executor_.schedule_send({shared_from_this(), &sender_}, is_surplus_);
     }
   }

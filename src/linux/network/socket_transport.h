@@ -69,6 +69,8 @@ class SocketTransport {
   explicit SocketTransport(EstablishedSocket socket) : socket_(std::move(socket)) {}
 
   int get_descriptor() const { return socket_.descriptor.get(); }
+  /// Null on an unencrypted socket.
+  const TlsStream* get_tls() const { return socket_.tls.get(); }
   bool is_encrypted() const { return socket_.tls != nullptr; }
 
   /// The result refers to `buffers`. End of stream is an error. On an encrypted socket, it lacks

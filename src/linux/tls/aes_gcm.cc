@@ -3,6 +3,8 @@
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 
+#include "base/prefetch.h"
+
 #ifdef __x86_64__
 // Without this macro, the header omits the alignment of `gcm_key_data`.
 #define LINUX
@@ -106,6 +108,8 @@ class IpsecAesGcm final : public AesGcm {
                        kTagBytes);
     return CRYPTO_memcmp(tag.data(), input.last(kTagBytes).data(), kTagBytes) == 0;
   }
+
+  void prefetch_key() const override { prefetch_object(key_); }
 
  private:
   IMB_MGR* const manager_;

@@ -25,6 +25,7 @@ class AesGcm {
   /// not be used then.
   [[nodiscard]] virtual bool decrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input,
                                      std::byte* output) = 0;
+  virtual void prefetch_key() const {}
 };
 
 /// Uses intel-ipsec-mb on x86-64 with AES-NI. With AVX-512, that takes a fifth of the time of

@@ -36,6 +36,10 @@ class TlsStream {
   Result<size_t> decrypt(ByteSpan ciphertext, std::span<std::byte> output,
                          StreamDecoder* decoder = nullptr);
 
+  /// No other thread may use that direction meanwhile.
+  void prefetch_send_key() const { sender_.get_cipher().prefetch_key(); }
+  void prefetch_receive_key() const { receiver_.get_cipher().prefetch_key(); }
+
  private:
   /// The key and the nonces of one direction.
   class Direction {

@@ -50,7 +50,7 @@ TEST_F(CommitDelayTest, ManyDisksNeedLessThanHalfTheDeviceWritesOfEight) {
   const Measurement many = measure_writes(/*disk_count=*/100, 4 * kKiB, kWriteLatency / 2);
   measure_writes(/*disk_count=*/8, 4 * kKiB, 3 * kWriteLatency);
   const Measurement few = measure_writes(/*disk_count=*/8, 4 * kKiB, kWriteLatency / 2);
-  EXPECT_LE(many.max_latency, 4 * kWriteLatency);
+  EXPECT_LE(many.max_latency, 2 * kWriteLatency + 500us);
   EXPECT_LE(few.max_latency, 2 * kWriteLatency);
   EXPECT_LT(2 * many.device_write_count, few.device_write_count);
 }
@@ -75,11 +75,11 @@ TEST_F(CommitDelayTest, ASaturatedDeviceGetsNoDelay) {
             3 * kWriteLatency);
 }
 
-TEST_F(CommitDelayTest, TheDelayIsAtMostOneMillisecond) {
+TEST_F(CommitDelayTest, TheDelayIsAtMostHalfAMillisecond) {
   constexpr Duration kSlowLatency = 10ms;
   device.get_options().write_latency = {kSlowLatency, kSlowLatency};
   EXPECT_LE(measure_writes(/*disk_count=*/100, 4 * kKiB, kSlowLatency / 2).max_latency,
-            2 * kSlowLatency + 1ms);
+            2 * kSlowLatency + 500us);
 }
 
 }  // namespace

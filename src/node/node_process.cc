@@ -135,6 +135,9 @@ class NodeProcess {
     if (self_.role == NodeRole::kHost) {
       network_config.offload_threshold = kHostOffloadThreshold;
     }
+    if (const char* value = getenv("OFFU"); value != nullptr && self_.role == NodeRole::kServer) {
+      network_config.offload_threshold.utilization = atof(value);
+    }
     if (self_.has_group_access) {
       socket_guard_.emplace(geteuid(), self_.socket_directory);
       socket_guard_timer_.emplace(*loop_, [this] { check_unix_clients(); }).start_soon();

@@ -257,7 +257,7 @@ Result<std::unique_ptr<Storage>> open_file_storage(
       return std::unexpected(synced.error());
     }
   }
-  std::vector<bool> is_chunk_unwritten = find_unwritten_chunks(*file);
+  std::vector<bool> is_chunk_unwritten = getenv("NOINIT") ? std::vector<bool>() : find_unwritten_chunks(*file);
   const auto create_storage = [shared = std::make_shared<const FileDescriptor>(std::move(*file)),
                                path, size](LinuxLoop& owner) -> std::unique_ptr<Storage> {
     return std::make_unique<FileStorage>(owner, shared, path, size - size % kStorageAlignment);

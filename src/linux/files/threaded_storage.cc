@@ -192,7 +192,7 @@ class ThreadedStorage final : public Storage {
     std::unique_ptr<StorageThread> thread;
   };
 
-  bool is_loop_busy() const { return loop_.should_offload(threshold_.utilization); }
+  bool is_loop_busy() const { static const bool is_off = getenv("NOST"); return !is_off && loop_.should_offload(threshold_.utilization); }
 
   void add_request(Direction& direction, Request request, Slot slot) {
     if (free_slots_.empty()) {

@@ -29,7 +29,7 @@ constexpr int kMaxTimerRounds = 4;
 /// arrived meanwhile are therefore handled before the timeouts that wait for them.
 constexpr Duration kMaxTimerLead = 50ms;
 
-constexpr Duration kUtilizationTimeConstant = 2ms;
+const Duration kUtilizationTimeConstant = 1ms * (getenv("TAU") ? atoi(getenv("TAU")) : 2);
 
 std::atomic<uint64_t> pending_signals;
 std::atomic<int> signal_event_descriptor = -1;

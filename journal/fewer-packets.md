@@ -24,4 +24,4 @@ On a noisy machine the delay may change at each of the four reports a second, so
 
 ## Left
 
-By count, for a server of a pool with 400 hosts: up to 400 watermarks a second with their answers, and 160 to 312 heartbeats in each direction. With their acknowledgments they are under a tenth of its packets.
+By count, for a server of a pool with 400 hosts: up to 400 watermarks a second with their answers, and 160 to 312 heartbeats in each direction. With their acknowledgments they are about a tenth of its packets.

@@ -16,7 +16,7 @@ On a machine with stolen time, each of those wake-ups may wait for the hyperviso
 | Write the whole file when it is created | Hours for a large one. Not built. |
 | `FALLOC_FL_WRITE_ZEROES` | Needs Linux 6.17, and a drive that supports it. The test machine's answers `EOPNOTSUPP`. |
 | The store pads its commits | It does not know which blocks the file system has written, and would do it on block devices too. Not built. |
-| **A wrapper of the file's storage writes zeros 2 to 4 MiB ahead of each small durable write (kept)** | Below. |
+| **A wrapper of the file's storage writes zeros up to 6 MiB ahead of each small durable write (kept)** | Below. |
 
 The wrapper changes no byte that a read returns, so the store and its format are not involved:
 
@@ -40,7 +40,7 @@ The wrapper changes no byte that a read returns, so the store and its format are
 
 It saves latency, and no CPU time at a fixed rate: faster commits are smaller and more frequent. That is what the commit delay corrects.
 
-**Its cost:** each block of the file is written twice in its first use, unless the commits exceed 256 KiB. A sparse file takes up to 4 MiB more.
+**Its cost:** each block of the file is written twice in its first use, unless the commits exceed 256 KiB. A sparse file takes up to 6 MiB more.
 
 ## Tests
 

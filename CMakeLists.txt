@@ -10,6 +10,7 @@ set(FLOWDISK_SANITIZERS "" CACHE STRING "Comma-separated value of -fsanitize")
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer
                     -ffile-prefix-map=${PROJECT_SOURCE_DIR}=.)
+add_compile_options(-flto=thin -ffat-lto-objects)
 if(FLOWDISK_SANITIZERS)
   add_compile_options(-fsanitize=${FLOWDISK_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${FLOWDISK_SANITIZERS})

@@ -134,6 +134,11 @@ class NodeProcess {
     }
     if (self_.role == NodeRole::kHost) {
       network_config.offload_threshold = kHostOffloadThreshold;
+      network_config.offload_threshold = {atoi(getenv("FD_US") ?: "100") * 1us,
+                                          atof(getenv("FD_LOAD") ?: "0.5")};
+      network_config.io_thread_count = atoi(getenv("FD_THREADS") ?: "3");
+    } else if (self_.role == NodeRole::kServer) {
+      network_config.offload_threshold.utilization = 0.97;
     }
     if (self_.has_group_access) {
       socket_guard_.emplace(geteuid(), self_.socket_directory);

@@ -7,6 +7,12 @@ function(flowdisk_add_library name)
   target_include_directories(flowdisk_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src
                                                      ${PROJECT_SOURCE_DIR}/tools)
   target_link_libraries(flowdisk_${name} PUBLIC ${ARGN})
+  # The objects of src/ hold both machine code and bitcode. Only the program flowdisk is linked from
+  # the bitcode, because that is slow. See journal/link-time-optimization.md.
+  string(FIND ${CMAKE_CURRENT_SOURCE_DIR} ${PROJECT_SOURCE_DIR}/src/ source_position)
+  if(source_position EQUAL 0 AND NOT FLOWDISK_SANITIZERS)
+    target_compile_options(flowdisk_${name} PRIVATE -flto=thin -ffat-lto-objects)
+  endif()
 endfunction()
 
 # The programs that CTest runs.

@@ -63,7 +63,26 @@ The simulator has no wake-up cost, and does not model the batches.
 
 The times per request are estimates from the disks' rates. A larger tolerance gains nothing, because the 2 ms and the shortage bound the interval first.
 
-An eighth of that fleet on four cores (50 hosts, 4 servers of 11,250 units/s) met 6 and 83% of its windows without batches, and 99.8 to 100% in five runs with the agents' alone.
+An eighth of that fleet on four cores (50 hosts, 4 servers of 11,250 units/s) met 6 and 83% of its windows without batches, and 99.8 to 100% in four runs with the agents' alone.
+
+`scenarios/storm.toml` on four cores (QOS-27: 4 servers, 12 hosts, a depth of 16, 22 s), three alternating runs with the agents' batches alone:
+
+| Devices | Build | Windows met, % | Utilization, % | Payment p50, ms | p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 10,000 | 6324e461 | 100, 100, 100 | 98.4, 98.3, 98.2 | 2.4, 2.5, 2.7 | 9.5, 9.3, 11 |
+| | batches | 100, 100, 100 | 98.3, 98.2, 97.7 | **3.0, 3.2, 4.0** | 9.3, 9.3, 14 |
+| 14,000 | 6324e461 | 100, **77.9**, 100 | **90.9, 87.9, 92.9** | 5.2, 6.2, 4.7 | 29, 108, 18 |
+| | batches | 100, 100, 100 | 96.5, 97.2, 97.4 | 4.1, 4.2, 4.1 | 16, 20, 17 |
+
+**The cost** is 0.6 to 1.4 ms of the median latency on a machine that is busy, and would still have kept up.
+
+## What stands in the way
+
+In all five runs with devices of 15,000 units/s, the 16 servers ran or waited in a run queue for 16.5 to 17.9 cores: their loops never slept, and were preempted for a third of the time. At 50 us per unit, each needs 0.74 of a core.
+What remains in a batching agent is flat: 42% in the kernel, 39% in our code, 10% in the C library and 6% in the cipher and checksums. Its allocations have 3%, and its clock reads 2%.
+
+Not changed: the two meters of the loop's lateness fire 255 times a second on a busy host, 6% of its unbatched wake-ups, and feed the rate control.
+By count, a busy host with 136 servers sends each a watermark a second, which with the answers is 5% of its packets. It already uses one path to a server below 16 outstanding requests.
 
 ## Tried without gain
 

@@ -76,6 +76,16 @@ An eighth of that fleet on four cores (50 hosts, 4 servers of 11,250 units/s) me
 
 **The cost** is 0.6 to 1.4 ms of the median latency on a machine that is busy, and would still have kept up.
 
+One agent that shares its core with a busy loop, with a disk paced at 3,900 requests/s, a saturating disk with a limit, and the disk of each row. One run each of 6324e461 and bec7e3b2, which also has [ThinLTO](link-time-optimization.md).
+Both met every window, and the limited disk got 99.2% of its limit.
+
+| Third disk | Its units/s | The paced disk's p50, ms |
+| --- | --- | --- |
+| idle | | 0.48 to 1.14 |
+| depth 1 | 1,872 to 1,794 | 0.53 to 0.56 |
+| depth 8 | 9,513 to 9,017 | 1.05 to 0.74 |
+| 1 MiB at depth 2 | 29,600 to 26,900 | 1.72 to 2.38 |
+
 ## What stands in the way
 
 In all five runs with devices of 15,000 units/s, the 16 servers ran or waited in a run queue for 16.5 to 17.9 cores: their loops never slept, and were preempted for a third of the time. At 50 us per unit, each needs 0.74 of a core.

@@ -287,3 +287,8 @@ The second run, at a third of the load, gave no result. An etcd member of the fi
 
 **What stands in the way:** a third of these servers are slow at once, and only a tenth may leave. Beside them, a hot block's reads and writes run in turn. The build that ran them together met 2 to 6 points more on the quarter of the pool, with its other changes.
 Running them together needs a stored copy of each passed read that survives an agent's restart, a failed earlier write and a migration. No scheduler helps a host that loses half of its CPU time.
+
+## The seventh question
+
+The next changes are a judgement of servers by their latency, and less work per request. Both need facts that only these machines have: how a server's write latency follows its stolen time from second to second,
+and how many packets and device writes a request costs beside a tunnel and a virtual drive. An eighth of the pool gives them, with 7697a3b1, 278259cf and 6324e461 in turn.

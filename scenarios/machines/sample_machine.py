@@ -12,6 +12,11 @@ import time
 from pathlib import Path
 
 CPU_STATES = "user nice system idle iowait irq softirq steal".split()
+INTERFACE_COUNTERS = {
+    "sent_bytes": "tx_bytes",
+    "sent_packets": "tx_packets",
+    "received_packets": "rx_packets",
+}
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 
 
@@ -40,9 +45,10 @@ def read_counters(run_directory: Path, names: list[str]) -> dict[str, float]:
     counters = {state: int(count) / TICKS_PER_SECOND for state, count in zip(CPU_STATES, ticks)}
     devices = [line.split() for line in Path("/proc/diskstats").read_text().splitlines()]
     counters["device_busy"] = max(int(fields[12]) for fields in devices) / 1000
-    counters["sent_bytes"] = max(
-        int(path.read_text()) for path in Path("/sys/class/net").glob("*/statistics/tx_bytes")
-    )
+    counters["device_writes"] = max(int(fields[7]) for fields in devices)
+    for key, name in INTERFACE_COUNTERS.items():
+        paths = Path("/sys/class/net").glob(f"*/statistics/{name}")
+        counters[key] = max(int(path.read_text()) for path in paths)
     counters["export_count"] = sum(
         len(list(Path("/run/flowdisk", name).glob("*.sock"))) for name in names
     )

@@ -80,4 +80,5 @@ Another model applied the edits that this review names, and ran each check once.
 ## The precondition of `test_agent_replaces_its_holder_before_it_stops`
 
 The test failed in one of three runs of the whole e2e stage. It stopped the agent once the killed holder was a zombie. The holder has two threads, and its main thread can be a zombie while the other still exits.
-`waitpid` reports nothing then, and the agent's log had no failure of the holder. That is the simultaneous end of both processes, the trigger of VM-62. The test now waits for the last thread, with the same assertions.
+`waitpid` reports nothing then, and the agent's log had no failure of the holder. That is the simultaneous end of both processes, the trigger of VM-30 and VM-62, at which [connections close](../docs/nbd-restarts.md#when-a-connection-closes). The test now waits for the last thread, with the same assertions.
+A second model checked that change: the old wait ended too early in 76 of 300 trials, and the new one in none of 299.

@@ -292,3 +292,24 @@ Running them together needs a stored copy of each passed read that survives an a
 
 The next changes are a judgement of servers by their latency, and less work per request. Both need facts that only these machines have: how a server's write latency follows its stolen time from second to second,
 and how many packets and device writes a request costs beside a tunnel and a virtual drive. An eighth of the pool gives them, with 7697a3b1, 278259cf and 6324e461 in turn.
+
+## An eighth of the pool, at 6324e461
+
+`scenarios/machines/dunvale-unequal.toml` ran on 18 servers, with 52 hosts on 13 machines and no fault, once for each build and in this order. **This set was quiet:** two servers lost over a quarter of their CPU time.
+
+| | 6324e461 | 278259cf | 7697a3b1 | Limit |
+| --- | --- | --- | --- | --- |
+| windows met: all; on hosts that lost under a quarter | 99.65; 99.63% | 96.55; 99.97% | 96.50; 99.49% | 100% |
+| device units/s in the storm | 199,000 | 173,000 | 169,000 | 225,000 |
+| P1 to P4; longest stall | held; 3.8 s | held; 6.0 s | held; 7.2 s | |
+| runs of missed windows with an event | 7 of 7 | **19 of 21** | 25 of 25 | |
+| disks attached: half, 90%, the last, s | 2.1, 2.2, 2.5 | 6.9, 7.2, 7.3 | 3.9, 4.0, 4.0 | |
+| read; write in the agent, p50 and p99 in ms | 4.7, 66; 11, 310 | 4.7, 73; 12, 207 | 4.1, 64; 10, 169 | 3; 4 |
+| *Cores of 8: flowdisk computes, flowdisk in the kernel, other, stolen, idle* | | | | |
+| the most idle 90% of the servers | 0.37, 0.33, 1.66, 0.79, 4.56 | 0.37, 0.33, 1.64, 0.82, 4.55 | 0.48, 0.34, 1.61, 0.68, 4.59 | |
+| the most idle 90% of the host machines | 0.50, 0.51, 1.27, 0.86, 4.02 | 0.49, 0.50, 1.23, 1.04, 3.89 | 0.73, 0.54, 1.18, 0.96, 3.73 | |
+
+- **A server's latency follows its stolen time, and only partly its load.** A write takes 9 to 15 ms on a healthy server, 24 ms at 2.5 stolen cores, and 40 to 165 ms at 3.4 to 4.5. The worst server took 55 ms under the idle load already.
+  It gave up half of its groups only 8 s after the load had risen, and still took 50 to 60 ms then. The first column's misses are in those seconds.
+- The other two columns missed mostly on one host machine, whose agents needed half as much CPU time again for each request. Their events mostly name `queue_depth`, which is not the true cause.
+- A server at 11,000 units/s receives 13,400 packets a second and sends 12,100. Its drive does 7,400 reads, 1,400 writes and 730 flushes. flowdisk takes 0.7 cores of the machine's 2.4.

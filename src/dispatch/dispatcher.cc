@@ -7,6 +7,8 @@ namespace {
 
 /// See `SurplusBudget::set_nominal_rate`. An idle host can then send 1 MiB to two servers at once.
 constexpr double kNominalRate = 100'000;
+/// A closed loop's request waits for the whole delay, and its reply for half of it.
+constexpr double kToleratedLatencyFraction = 1.0 / 6;
 
 void release_flow(QueuedJob& job) { static_cast<ScheduledFlow&>(job).handle_release(); }
 
@@ -23,6 +25,15 @@ class HostDispatcher final : public Dispatcher {
 
   std::unique_ptr<Flow> create_flow(DiskId disk, DiskSession& session, FlowShare share) override {
     return std::make_unique<ScheduledFlow>(context_, disk, session, share);
+  }
+
+  Duration compute_delay_tolerance() const override {
+    const Time now = context_.loop.now();
+    double slot_rate = 1;
+    for (const auto& [id, flow] : context_.flows) {
+      slot_rate = std::max(slot_rate, flow->compute_slot_rate(now));
+    }
+    return from_seconds(kToleratedLatencyFraction / slot_rate);
   }
 
  private:

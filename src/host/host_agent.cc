@@ -90,6 +90,9 @@ class Agent final : public HostAgent {
   }
 
   bool is_manager_connected() const override { return manager_->is_connected(); }
+  Duration compute_delay_tolerance() const override {
+    return dispatcher_->compute_delay_tolerance();
+  }
 
   void set_holder_problem(std::string problem) override {
     if (problem != holder_problem_) {
@@ -270,7 +273,7 @@ class Agent final : public HostAgent {
   HostContext context_;
   ReplayHandover handover_;
   DiskTable disks_{context_, handover_};
-  ClientReporter clients_{context_, disks_};
+  ClientReporter clients_{context_, disks_, handover_};
   EventOutbox events_{context_};
   DemandReporter reporter_{context_, disks_, events_};
   ReservationSharing sharing_{context_, disks_};

@@ -313,3 +313,8 @@ and how many packets and device writes a request costs beside a tunnel and a vir
   It gave up half of its groups only 8 s after the load had risen, and still took 50 to 60 ms then. The first column's misses are in those seconds.
 - The other two columns missed mostly on one host machine, whose agents needed half as much CPU time again for each request. Their events mostly name `queue_depth`, which is not the true cause.
 - A server at 11,000 units/s receives 13,400 packets a second and sends 12,100. Its drive does 7,400 reads, 1,400 writes and 730 flushes. flowdisk takes 0.7 cores of the machine's 2.4.
+
+## The eighth question
+
+Servers now leave by their write latency, as many as the others' capacity allows, and a loop that loses its CPU time batches its events. The simulator and one machine only imitate stolen time, and have no tunnel.
+Do these changes help beside the real one, and do they hold with the main job's faults? A quarter of the pool answers that while they can still be changed.

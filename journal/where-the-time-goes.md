@@ -318,3 +318,21 @@ and how many packets and device writes a request costs beside a tunnel and a vir
 
 Servers now leave by their write latency, as many as the others' capacity allows, and a loop that loses its CPU time batches its events. The simulator and one machine only imitate stolen time, and have no tunnel.
 Do these changes help beside the real one, and do they hold with the main job's faults? A quarter of the pool answers that while they can still be changed.
+
+## A quarter of the pool, with the first versions
+
+34 servers served 100 hosts on 25 machines. The leader was killed at 22 s, 12 hosts lost their paths from 30 to 57 s, one of four coordinators was killed at 40 s, and a server at 48 s.
+The new build was a merge of the unfinished changes. In its second run, every other server had `io_threads = 0`. **This set was quiet too, so it shows no gain in the windows.**
+
+| In this order | New | 278259cf | New |
+| --- | --- | --- | --- |
+| servers that lost over a quarter of their CPU time | 1 | 5 | 1 |
+| windows met: all; on hosts that lost under a quarter | 99.82; 100% | 99.54; 100% | 99.89; 100% |
+| device units/s in the storm, of 421,000 | 323,000 | 320,000 | 353,000 |
+| P1 to P4, and an event for each miss; longest stall | held; 7.2 s | held; 7.0 s | held; 5.5 s |
+| running servers that left all of their groups | 2, for 13 and 14 s | 0 | 2, for 14 and 19 s |
+| median write in the agent, ms | 12.5 | 16.7 | 13.9 |
+| cores of a server: flowdisk; other; its drive is busy | 0.69; 1.65; 70% | 0.72; 1.76; 84% | 0.70; 1.69; 70% |
+| cores of four agents | 0.95 | 1.02 | 0.99 |
+
+Without I/O threads, servers that lost over two cores took 21.9 ms for a write, against 18.8 ms with them, so the default stays.

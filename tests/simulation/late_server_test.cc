@@ -1,10 +1,8 @@
-// A server whose writes take long, but which is not late enough to leave, must not limit a disk
-// with hot blocks (QOS-34).
+// A server whose writes take long must not limit a disk with hot blocks (QOS-34).
 #include <gmock/gmock.h>
 
 #include "placement/striping.h"
 #include "simulation/host_support.h"
-#include "simulation/open_bug.h"
 
 namespace flowdisk::sim {
 namespace {
@@ -65,7 +63,7 @@ class LateServer : public testing::Test {
 TEST_F(LateServer, LimitsNoDiskWithoutHotBlocks) { EXPECT_GE(measure_served_share(0, 35ms), 0.99); }
 
 TEST_F(LateServer, LimitsNoDiskWithHotBlocks) {
-  expect_unless_open_bug("QOS-34", measure_served_share(0.6, 35ms), testing::Ge(0.99));
+  EXPECT_GE(measure_served_share(0.6, 35ms), 0.99);
 }
 
 TEST_F(LateServer, LimitsNoDiskWithHotBlocksAtAShortLatency) {
@@ -73,7 +71,7 @@ TEST_F(LateServer, LimitsNoDiskWithHotBlocksAtAShortLatency) {
 }
 
 TEST_F(LateServer, LimitsNoDiskWithAlignedHotBlocks) {
-  expect_unless_open_bug("QOS-34", measure_served_share(0.6, 65ms, kUnitBytes), testing::Ge(0.99));
+  EXPECT_GE(measure_served_share(0.6, 65ms, kUnitBytes), 0.99);
 }
 
 TEST_F(LateServer, IsTheCauseOfSerializedWrites) {

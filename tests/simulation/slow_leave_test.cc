@@ -265,7 +265,7 @@ TEST_P(SlowTenthOfThePool, MissesNoWindowAfterTenSeconds) {
 }
 
 TEST(SlowLeave, FollowsIrregularPausesInTime) {
-  expect_unless_open_bug("QOS-50", run_with_slow_machines(kLongPauses, 18), IsEmpty());
+  EXPECT_THAT(run_with_slow_machines(kLongPauses, 18), IsEmpty());
 }
 
 }  // namespace

@@ -16,17 +16,8 @@ constexpr Duration kCollapseConfirmationTime = 750ms;
 constexpr double kStarvedTimeShare = 0.7;
 /// For a process that hardly runs, so that its own work explains none of the delay.
 constexpr double kFrozenTimeShare = 0.5;
-/// `SpeedMeter` samples the timers closely from this share on.
-constexpr double kPausedTimeShare = 0.25;
-/// A loop that its own work makes late runs for this share of the time or more.
-constexpr double kSaturatedCpuShare = 0.6;
-/// Well below `kSaturatedCpuShare`.
-constexpr double kStarvedCpuShare = 0.25;
 /// A late server's probes take this many times as long as its peers'.
 constexpr double kLatencyFactor = 4;
-/// The same for a congested one, beyond `kProbeJitter`.
-constexpr double kCongestedLatencyFactor = 1.5;
-constexpr Duration kProbeJitter = 5ms;
 /// A server with this many times its peers' load may be late because of that load.
 constexpr double kHotLoadFactor = 2;
 /// A late server has failed if its peers have proved this many times its units.
@@ -36,8 +27,6 @@ constexpr double kUnitFactor = 3;
 constexpr double kRequestFactor = 2.5;
 constexpr double kTransferFactor = 2.5;
 constexpr double kWrittenUnitFactor = 1.5;
-/// Above the imbalance of the placement.
-constexpr double kEqualWriteFactor = 1.25;
 /// A device this much slower than expected has failed, even if no reservation is late.
 constexpr double kSlowDeviceFactor = 6;
 constexpr double kCollapsedDeviceFactor = 30;
@@ -46,18 +35,10 @@ constexpr double kCollapsedDeviceFactor = 30;
 constexpr double kMinPeakFraction = 0.85;
 constexpr double kMinPeerFraction = 0.1;
 
-constexpr std::string_view kCpuResource = "CPU";
-constexpr std::string_view kNetworkResource = "network";
-constexpr std::string_view kDeviceResource = "device";
-
-bool is_late(double own_seconds, const pb::SpeedReport& peers,
-             Duration min_latency = kLateProbeLatency) {
-  return get_latency(peers) < to_seconds(kLateProbeLatency) &&
-         own_seconds > std::max(to_seconds(min_latency), kLatencyFactor * get_latency(peers));
-}
-
 bool is_late(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
-  return is_late(get_latency(own), peers);
+  return get_latency(peers) < to_seconds(kLateProbeLatency) &&
+         get_latency(own) >
+             std::max(to_seconds(kLateProbeLatency), kLatencyFactor * get_latency(peers));
 }
 
 bool has_late_timers(const pb::SpeedReport& own, const pb::SpeedReport& peers, double time_share) {
@@ -76,11 +57,6 @@ double compute_expected_units(const pb::SpeedReport& peers) {
   return std::min(peers.proved().units(), peers.device_capacity());
 }
 
-/// A late server is saturated, so its throughput is its capacity.
-double compute_relative_speed(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
-  return own.current().units() / std::max(1.0, compute_expected_units(peers));
-}
-
 bool has_low_throughput(const pb::Throughput& current, const pb::SpeedReport& peers) {
   return kUnitFactor * current.units() < compute_expected_units(peers) &&
          kRequestFactor * current.requests() < peers.proved().requests() &&
@@ -94,7 +70,7 @@ bool has_under_half_the_throughput(const pb::SpeedReport& own, const pb::SpeedRe
          2 * own.current().units() < peers.current().units() &&
          2 * own.current().requests() < peers.current().requests() &&
          2 * own.current().transferred_units() < peers.current().transferred_units() &&
-         own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
+         own.current().written_units() < kEqualLoadFactor * peers.current().written_units();
 }
 
 /// Disks that wait for this server send less to its peers, whose throughput then understates the
@@ -105,8 +81,8 @@ bool is_device_bottleneck(const pb::SpeedReport& own, const pb::SpeedReport& pee
          own.device_wait_seconds() >
              kLatencyFactor * std::max(own.timer_delay_seconds(), own.network_seconds()) &&
          own.current().units() < peers.current().units() &&
-         own.current().requests() < kEqualWriteFactor * peers.current().requests() &&
-         own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
+         own.current().requests() < kEqualLoadFactor * peers.current().requests() &&
+         own.current().written_units() < kEqualLoadFactor * peers.current().written_units();
 }
 
 /// The capacity estimate also falls while a busy event loop starts few jobs. Its timers are then
@@ -119,14 +95,6 @@ bool has_slow_device_probes(const pb::SpeedReport& own, const pb::SpeedReport& p
 std::string describe_slowness(std::string_view resource, double rate, double expected_rate) {
   return fmt::format("its {} is too slow: {:.0f} units/s, expected {:.0f}", resource, rate,
                      expected_rate);
-}
-
-std::string_view name_slow_resource(const pb::SpeedReport& own, const pb::SpeedReport& peers,
-                                    bool is_network_late) {
-  if (has_frequent_pauses(own, peers)) {
-    return kCpuResource;
-  }
-  return is_network_late ? kNetworkResource : kDeviceResource;
 }
 
 template <typename Getter>
@@ -180,6 +148,17 @@ pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> rep
   median.set_device_capacity(compute_median(reports, &Report::device_capacity));
   *median.mutable_current() = compute_median_throughput(reports, &Report::current);
   *median.mutable_proved() = compute_median_throughput(reports, &Report::proved);
+  // A server of release 0.3.0 reports only its latest probes.
+  median.set_mean_service_seconds(compute_median(reports, [](const Report& report) {
+    return report.has_mean_service_seconds() ? report.mean_service_seconds()
+                                             : report.device_seconds();
+  }));
+  median.set_mean_queue_seconds(compute_median(reports, [](const Report& report) {
+    return report.has_mean_queue_seconds()
+               ? report.mean_queue_seconds()
+               : report.device_wait_seconds() + report.network_seconds();
+  }));
+  median.set_reserved_share(compute_median(reports, &Report::reserved_share));
   return median;
 }
 
@@ -232,50 +211,16 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
   return std::nullopt;
 }
 
-std::optional<Slowness> diagnose_lateness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
-                                          RecentDelays delays) {
-  const auto has_work_below = [&](double factor) {
-    return own.current().units() < factor * peers.current().units() &&
-           own.current().requests() < factor * peers.current().requests() &&
-           own.current().transferred_units() <
-               kEqualWriteFactor * peers.current().transferred_units() &&
-           own.current().written_units() < kEqualWriteFactor * peers.current().written_units();
-  };
-  if (own.current().requests() == 0) {
-    return std::nullopt;
-  }
-  if (delays.pause_wait_seconds > to_seconds(kMaxPauseWait) && has_frequent_pauses(own, peers) &&
-      get_latency(peers) < to_seconds(kLateProbeLatency) && has_work_below(kEqualWriteFactor)) {
-    // The long iterations of a busy loop look like pauses, but shrink with the load.
-    return Slowness{
-        .reason = fmt::format("its CPU is too slow: the process is paused for {:.0f}% of the time",
-                              100 * std::min(1.0, own.late_time_share())),
-        .confirmation_time = kConfirmationTime,
-        .relative_speed =
-            delays.cpu_share >= kStarvedCpuShare ? compute_relative_speed(own, peers) : 0};
-  }
-  // A closed loop queues at the slowest server, however small its deficit. Late timers show that
-  // the deficit is real.
-  // Reads avoid a server that is short of CPU time, so its latency can stay below
-  // `kLateProbeLatency` while every write waits for it.
-  const Duration min_latency =
-      has_late_timers(own, peers, kFrozenTimeShare) ? kMaxPauseWait : kLateProbeLatency;
-  if (is_late(delays.probe_seconds, peers, min_latency) &&
-      has_work_below(has_frequent_pauses(own, peers) ? kEqualWriteFactor : 1 / kEqualWriteFactor)) {
-    const std::string_view resource = name_slow_resource(own, peers, delays.network_share > 0.5);
-    return Slowness{
-        .reason = fmt::format("its {} is too slow: a probe takes {:.0f} ms, expected {:.0f}",
-                              resource, 1000 * delays.probe_seconds, 1000 * get_latency(peers)),
-        .confirmation_time = kConfirmationTime,
-        .is_device = resource == kDeviceResource,
-        .is_network = resource == kNetworkResource,
-        .relative_speed = compute_relative_speed(own, peers)};
-  }
-  return std::nullopt;
+double compute_relative_speed(const pb::SpeedReport& own, const pb::SpeedReport& peers) {
+  return own.current().units() / std::max(1.0, compute_expected_units(peers));
 }
 
-bool is_congested(double probe_seconds, const pb::SpeedReport& peers) {
-  return probe_seconds > kCongestedLatencyFactor * get_latency(peers) + to_seconds(kProbeJitter);
+std::string_view name_slow_resource(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                                    bool is_network_late) {
+  if (has_frequent_pauses(own, peers)) {
+    return kCpuResource;
+  }
+  return is_network_late ? kNetworkResource : kDeviceResource;
 }
 
 // Allows for the few requests of an idle pool, which the probes' share of `proved` exceeds.

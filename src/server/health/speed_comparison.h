@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <string_view>
 
 #include "base/types.h"
 #include "protocol/peer.pb.h"
@@ -15,7 +16,19 @@ namespace flowdisk {
 /// A reserved disk can no longer make up for a longer delay.
 inline constexpr Duration kLateProbeLatency = 100ms;
 /// The mean latency that a disk with 64 requests in flight can afford at 2,000 IOPS.
-inline constexpr Duration kMaxPauseWait = 32ms;
+inline constexpr Duration kMaxWriteLatency = 32ms;
+/// `SpeedMeter` samples the timers closely from this `late_time_share` on.
+inline constexpr double kPausedTimeShare = 0.25;
+/// A loop that its own work makes late runs for this share of the time or more.
+inline constexpr double kSaturatedCpuShare = 0.6;
+/// Well below `kSaturatedCpuShare`.
+inline constexpr double kStarvedCpuShare = 0.25;
+/// Above the imbalance of the placement.
+inline constexpr double kEqualLoadFactor = 1.25;
+
+inline constexpr std::string_view kCpuResource = "CPU";
+inline constexpr std::string_view kNetworkResource = "network";
+inline constexpr std::string_view kDeviceResource = "device";
 
 struct Slowness {
   /// Names the resource and its throughput.
@@ -45,26 +58,12 @@ std::optional<Slowness> diagnose_starvation(const pb::SpeedReport& own,
 /// `own.device_capacity()` of this process.
 std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
                                           double peak_capacity);
-struct RecentDelays {
-  /// The mean of `get_latency`, whose samples vary widely on a machine that pauses.
-  double probe_seconds = 0;
-  /// See `SpeedMeter::get_pause_wait_seconds`.
-  double pause_wait_seconds = 0;
-  /// As in `diagnose_starvation`.
-  double cpu_share = 0;
-  /// The part of `probe_seconds` that the network probes took.
-  double network_share = 0;
-};
-
-/// For a pool of many machines, which loses less by a leave than by the wait for a late server.
-/// Finds one that is late with less work than its peers, or with pauses and no more work.
-std::optional<Slowness> diagnose_lateness(const pb::SpeedReport& own, const pb::SpeedReport& peers,
-                                          RecentDelays delays);
-/// For the same pools. Returns true if a server without load would be late again with it.
+/// A late server is saturated, so its throughput is its capacity.
+double compute_relative_speed(const pb::SpeedReport& own, const pb::SpeedReport& peers);
+std::string_view name_slow_resource(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                                    bool is_network_late);
+/// Returns true if the server's timers are often overdue, unlike its peers'.
 bool has_frequent_pauses(const pb::SpeedReport& own, const pb::SpeedReport& peers);
-/// Returns true if `probe_seconds` is well above the peers' latency. A server with only a part of
-/// its groups then has no room for more.
-bool is_congested(double probe_seconds, const pb::SpeedReport& peers);
 /// Returns true if the server has over twice its peers' load, which may be why it is late.
 bool is_hot(const pb::SpeedReport& own, const pb::SpeedReport& peers);
 /// Returns true if the device has lost a part of its capacity.

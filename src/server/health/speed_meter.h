@@ -7,6 +7,7 @@
 #include "protocol/peer.pb.h"
 #include "qos/recent_maximum.h"
 #include "server/device/device_latency_probe.h"
+#include "server/health/latency_comparison.h"
 #include "server/health/network_probe.h"
 
 namespace flowdisk {
@@ -30,9 +31,8 @@ class SpeedMeter {
 
   /// Returns the share of the last second for which the event loop ran on a core.
   double get_cpu_share() const { return cpu_share_; }
-  /// Returns how long a request that arrived at a random time of the last second has waited for the
-  /// event loop, on average. No probe shows this, because the loop starts it.
-  double get_pause_wait_seconds() const { return pause_wait_seconds_; }
+  /// Of the latest round.
+  const WriteLatency& get_write_latency() const { return write_latency_; }
   const NetworkProbe& get_network_probe() const { return network_probe_; }
   /// Returns the time that a reserved write would take.
   Duration get_probe_latency() const;
@@ -51,6 +51,8 @@ class SpeedMeter {
     Duration cpu_time{};
   };
 
+  /// `round_start` has the totals at the end of the previous round.
+  void measure_write_latency(const Totals& round_start, pb::SpeedReport& report);
   void record_timer_delay(Duration delay);
   void start_delay_timer();
   void handle_delay_timer();
@@ -59,7 +61,10 @@ class SpeedMeter {
   const ServerContext context_;
   std::function<Duration()> get_cpu_time_;
   double cpu_share_ = 1;
-  double pause_wait_seconds_ = 0;
+  WriteLatency write_latency_;
+  /// Exponentially weighted, of the two parts of `write_latency_`.
+  double mean_service_seconds_ = 0;
+  double mean_queue_seconds_ = 0;
   NetworkProbe network_probe_;
   DeviceLatencyProbe device_probe_{context_};
   Totals totals_;
@@ -69,7 +74,7 @@ class SpeedMeter {
   RecentMaximum<double> proved_requests_;
   RecentMaximum<double> proved_written_units_;
   RecentMaximum<double> proved_transferred_units_;
-  /// The end of the latest timer delay above `kMaxPauseWait`.
+  /// The end of the latest timer delay above `kMaxWriteLatency`.
   Time pause_time_ = Time::min();
   Time delay_timer_deadline_;
   /// Runs only after a late round. Its delays add up to the time for which the loop was

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "placement/machines.h"
 #include "placement/pool_version.h"
@@ -17,10 +16,11 @@ namespace {
 
 /// A server that is late or looks slow probes in every round.
 constexpr Duration kIdleProbeInterval = 1s;
-constexpr Duration kLatencyAveragingTime = 2s;
 /// Replaces a longer `Slowness::confirmation_time` after a return to more groups, which is likely
 /// to fail. After a reduction, the backlog must drain first.
 constexpr Duration kTrialConfirmationTime = 1s;
+/// Of the capacity. Reservations hold below it.
+constexpr double kMaxReservedShare = 0.9;
 /// From this size on, the leave of a machine costs at most the tenth that admission leaves free.
 constexpr size_t kMinMachineCountForLateness = 10;
 
@@ -61,7 +61,7 @@ void SpeedMonitor::run_round() {
     has_taken_groups_ = quarters > previous;
     // The evidence was for another load.
     evidence_ = {};
-    mean_latency_seconds_ = mean_network_seconds_ = 0;
+    latency_.clear_rounds();
   }
   const std::vector<ServerId> peers = list_reference_peers();
   const bool is_slow = compare_speed(peers);
@@ -75,6 +75,7 @@ void SpeedMonitor::run_round() {
         lifetime_.guard([this] { capacity_time_ = context_.loop.now(); }));
   }
   if (is_slow || is_on_trial(entry) || meter_.get_probe_latency() > kLateProbeLatency ||
+      own.device_wait_seconds() + own.device_seconds() > to_seconds(kMaxWriteLatency) ||
       probe_time_ <= now - kIdleProbeInterval) {
     probe_time_ = now;
     meter_.send_probes(list_probed_peers(peers));
@@ -96,10 +97,6 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   const Time now = context_.loop.now();
   const Duration elapsed = now - std::exchange(comparison_time_, now);
   const Duration evidence = std::exchange(evidence_, std::max<Duration>(evidence_ - elapsed, 0s));
-  const double weight = std::min(1.0, to_seconds(elapsed) / to_seconds(kLatencyAveragingTime));
-  mean_latency_seconds_ = std::lerp(mean_latency_seconds_, get_latency(report.speed()), weight);
-  mean_network_seconds_ =
-      std::lerp(mean_network_seconds_, report.speed().network_seconds(), weight);
   // One peer could be unusually fast, and a full log holds the probes back with all other writes.
   if (peers.size() < 2 || !context_.store.can_accept(ExtentKind::kData)) {
     return false;
@@ -110,6 +107,12 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     reports.push_back(&monitor_.get_peer(peer).reply.speed());
   }
   const pb::SpeedReport median = compute_median_speed(reports);
+  latency_.record_round({.duration = elapsed,
+                         .latency = meter_.get_write_latency(),
+                         .cpu_share = meter_.get_cpu_share(),
+                         .is_leave_cheap = is_on_trial(entry) || is_leave_cheap()},
+                        report.speed(), median);
+  has_high_latency_ &= !latency_.has_recovered(median);
   if (lacks_headroom(median)) {
     congested_time_ = now;
   }
@@ -134,14 +137,12 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
       slowness.reset();
     }
   }
-  const double probe_seconds =
-      std::max(mean_latency_seconds_, is_on_trial(entry) ? get_latency(report.speed()) : 0);
-  if (std::optional<Slowness> lateness =
-          diagnose_lateness(report.speed(), median,
-                            {probe_seconds, meter_.get_pause_wait_seconds(), meter_.get_cpu_share(),
-                             mean_network_seconds_ / std::max(mean_latency_seconds_, 1e-9)});
-      !slowness && lateness && (is_on_trial(entry) || is_leave_cheap())) {
-    slowness = std::move(lateness);
+  // In a small pool, the peers may lack the capacity for this server's reserved load.
+  const bool is_latency_judged = !slowness && (is_on_trial(entry) || is_leave_cheap() ||
+                                               median.reserved_share() * (peers.size() + 1) <
+                                                   kMaxReservedShare * peers.size());
+  if (is_latency_judged) {
+    slowness = latency_.diagnose_latency(report.speed(), median);
   }
   if (!slowness) {
     return is_departing(entry) && is_slow_without_load(median) &&
@@ -162,6 +163,7 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     }
     report.set_slowness(slowness->reason);
     relative_speed_ = slowness->relative_speed;
+    has_high_latency_ = is_latency_judged;
     was_device_slow_ = slowness->is_device;
     was_network_slow_ = slowness->is_network;
     was_cpu_saturated_ = is_cpu_saturated(report.speed(), median, meter_.get_cpu_share());
@@ -175,13 +177,13 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
 
 bool SpeedMonitor::is_slow_without_load(const pb::SpeedReport& median) const {
   const pb::SpeedReport& own = monitor_.get_own_report().speed();
-  return is_still_slow(own, median, peak_capacity_) ||
+  return has_high_latency_ || is_still_slow(own, median, peak_capacity_) ||
          (has_frequent_pauses(own, median) && is_leave_cheap());
 }
 
 bool SpeedMonitor::lacks_headroom(const pb::SpeedReport& median) const {
   // The probes look like the peers' if the same resource is saturated there too.
-  return is_congested(mean_latency_seconds_, median) ||
+  return latency_.is_congested(median) ||
          (was_network_slow_ && meter_.get_network_probe().get_fast_reply_time() <= slow_time_) ||
          (was_cpu_saturated_ &&
           meter_.get_cpu_share() * (served_quarters_ + 1) >= served_quarters_);

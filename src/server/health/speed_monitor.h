@@ -60,9 +60,9 @@ class SpeedMonitor {
   PeerMonitor& monitor_;
   SpeedMeter meter_;
   double peak_capacity_ = 0;
-  /// Exponentially weighted: of the whole probes, and of their round trips.
-  double mean_latency_seconds_ = 0;
-  double mean_network_seconds_ = 0;
+  LatencyComparison latency_;
+  /// The latest request for an eviction was for the latency, which has not recovered since.
+  bool has_high_latency_ = false;
   std::optional<double> relative_speed_;
   /// These two are of the `Slowness` of the latest request for an eviction.
   bool was_device_slow_ = false;

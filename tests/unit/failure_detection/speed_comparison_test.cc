@@ -20,6 +20,8 @@ class SpeedComparison : public testing::Test {
   SpeedComparison() {
     peers.set_network_seconds(0.005);
     peers.set_device_seconds(0.001);
+    peers.set_mean_queue_seconds(0.005);
+    peers.set_mean_service_seconds(0.001);
     peers.set_device_capacity(75'000);
     *peers.mutable_proved() = make_throughput(20'000, 20'000, 9000);
     set_current_rates(4000, 4000, 2000);
@@ -38,31 +40,6 @@ class SpeedComparison : public testing::Test {
   pb::SpeedReport peers;
   double peak_capacity = 75'000;
 };
-
-// The rates and delays are those of journal/where-the-time-goes.md.
-TEST_F(SpeedComparison, InALargePoolALateServerLeavesUnlessItsWorkExplainsTheDelay) {
-  const RecentDelays delays{.probe_seconds = 0.4};
-  peers.set_device_seconds(0.01);
-  set_current_rates(10'581, 10'581, 4900);
-  EXPECT_FALSE(diagnose_lateness(own, peers, delays));
-  *own.mutable_current() = make_throughput(5760, 5760, 4900);
-  EXPECT_TRUE(diagnose_lateness(own, peers, delays));
-  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.041}));
-  own.mutable_current()->set_written_units(6500);
-  EXPECT_FALSE(diagnose_lateness(own, peers, delays));
-}
-
-TEST_F(SpeedComparison, InALargePoolLongPausesCountUnlessThePeersShareThemOrTheServerIsHot) {
-  const RecentDelays delays{.pause_wait_seconds = 0.07};
-  own.set_late_time_share(0.4);
-  EXPECT_TRUE(diagnose_lateness(own, peers, delays));
-  EXPECT_FALSE(diagnose_lateness(own, peers, {.pause_wait_seconds = 0.01}));
-  pb::SpeedReport paused_peers = peers;
-  paused_peers.set_late_time_share(0.25);
-  EXPECT_FALSE(diagnose_lateness(own, paused_peers, delays));
-  own.mutable_current()->set_requests(6000);
-  EXPECT_FALSE(diagnose_lateness(own, peers, delays));
-}
 
 TEST_F(SpeedComparison, ALateServerWithAFifthOfTheThroughputIsTooSlow) {
   own.set_network_seconds(0.09);
@@ -171,24 +148,6 @@ TEST_F(SpeedComparison, StolenTimeNamesTheCpuAndLeavesAPartOfTheSpeed) {
   EXPECT_DOUBLE_EQ(slowness.relative_speed, 0.375);
 }
 
-TEST_F(SpeedComparison, ALateServerWithItsPeersWorkIsSlowOnlyIfItsTimersAreLateToo) {
-  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.2}));
-  own.set_late_time_share(0.8);
-  EXPECT_TRUE(diagnose_lateness(own, peers, {.probe_seconds = 0.2}));
-  own.mutable_current()->set_requests(1.3 * peers.current().requests());
-  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.2}));
-}
-
-TEST_F(SpeedComparison, AServerThatIsShortOfCpuTimeIsLateAtALowerLatency) {
-  own.set_late_time_share(0.45);
-  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.06}));
-  own.set_late_time_share(0.7);
-  EXPECT_TRUE(diagnose_lateness(own, peers, {.probe_seconds = 0.06}));
-  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.03}));
-  own.mutable_current()->set_requests(1.3 * peers.current().requests());
-  EXPECT_FALSE(diagnose_lateness(own, peers, {.probe_seconds = 0.06}));
-}
-
 TEST_F(SpeedComparison, ASaturatedLoopsDeviceHasAtLeastTheCapacityOfItsThroughput) {
   peers.set_late_time_share(0.9);
   own = peers;
@@ -253,6 +212,16 @@ TEST_F(SpeedComparison, TheMedianIgnoresOneUnusualPeer) {
   *own.mutable_proved() = make_throughput(1e6, 1e6, 1e6);
   const std::array<const pb::SpeedReport*, 3> reports{&peers, &own, &peers};
   EXPECT_EQ(compute_median_speed(reports).DebugString(), peers.DebugString());
+}
+
+TEST_F(SpeedComparison, TheLatestProbesStandForTheMeansThatAnOlderReleaseLacks) {
+  own.clear_mean_service_seconds();
+  own.clear_mean_queue_seconds();
+  own.set_device_seconds(0.04);
+  own.set_device_wait_seconds(0.01);
+  const std::array<const pb::SpeedReport*, 3> reports{&own, &peers, &own};
+  EXPECT_FLOAT_EQ(compute_median_speed(reports).mean_service_seconds(), 0.04);
+  EXPECT_FLOAT_EQ(compute_median_speed(reports).mean_queue_seconds(), 0.015);
 }
 
 }  // namespace

@@ -1,0 +1,155 @@
+#include "server/health/latency_comparison.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "server/health/failure_detection.h"
+
+namespace flowdisk {
+namespace {
+
+constexpr Duration kWindow = 2s;
+/// The limit is this many times the peers' latency, and at least `kMaxWriteLatency`.
+constexpr double kLimitFactor = 2;
+/// A sample counts with at most this many times the limit.
+constexpr double kMaxSampleFactor = 3;
+/// Of the limit. An idle device lacks the wait for the previous commit.
+constexpr double kRecoveryFraction = 0.75;
+/// A congested server has this many times its peers' latency, beyond `kProbeJitter`.
+constexpr double kCongestedLatencyFactor = 1.5;
+constexpr Duration kProbeJitter = 5ms;
+/// Above this, short tasks queue in the event loop although its timers are punctual.
+constexpr double kBusyCpuShare = 0.8;
+constexpr Duration kConfirmationTime = 2500ms;
+
+double get_mean_latency(const pb::SpeedReport& peers) {
+  return peers.mean_service_seconds() + peers.mean_queue_seconds();
+}
+
+double compute_limit_seconds(const pb::SpeedReport& peers) {
+  return std::max(to_seconds(kMaxWriteLatency), kLimitFactor * get_mean_latency(peers));
+}
+
+/// Returns true if the units and requests are under `factor` times the peers', and the data is not
+/// above theirs. Each rate may exceed its bound by `spare_rate`.
+bool has_load_below(const pb::Throughput& own, const pb::Throughput& peers, double factor,
+                    double spare_rate = 0) {
+  return own.units() < factor * peers.units() + spare_rate &&
+         own.requests() < factor * peers.requests() + spare_rate &&
+         own.transferred_units() < kEqualLoadFactor * peers.transferred_units() + spare_rate &&
+         own.written_units() < kEqualLoadFactor * peers.written_units() + spare_rate;
+}
+
+/// In a queue with random arrivals, the latency doubles with this many more jobs per second.
+double compute_spare_rate(const pb::SpeedReport& peers) {
+  const double seconds = peers.mean_service_seconds() + peers.device_wait_seconds();
+  return seconds > 0 ? 0.5 / seconds : 0;
+}
+
+/// Scales `first` and `second` down to a sum of at most `max_sum`.
+void limit_sum(double& first, double& second, double max_sum) {
+  const double scale = first + second > max_sum ? max_sum / (first + second) : 1;
+  first *= scale;
+  second *= scale;
+}
+
+}  // namespace
+
+void LatencyComparison::record_round(const Round& round, const pb::SpeedReport& own,
+                                     const pb::SpeedReport& peers) {
+  // A closed loop queues at the slowest server, however small its deficit. Less work or late timers
+  // show that the deficit is real.
+  const bool has_deficit =
+      round.is_leave_cheap &&
+      has_load_below(own.current(), peers.current(),
+                     has_frequent_pauses(own, peers) ? kEqualLoadFactor : 1 / kEqualLoadFactor);
+  // The long iterations of a busy loop look like pauses, and delay the device's completions.
+  const bool has_punctual_loop = own.late_time_share() < kPausedTimeShare && round.cpu_share < kBusyCpuShare;
+  const bool has_idle_loop = round.cpu_share < kStarvedCpuShare;
+  const bool has_unsaturated_loop = has_punctual_loop || has_idle_loop ||
+                                    (round.is_leave_cheap && round.cpu_share < kSaturatedCpuShare);
+  const bool is_service_unexplained =
+      has_unsaturated_loop &&
+      has_load_below(own.current(), peers.current(), kEqualLoadFactor, compute_spare_rate(peers));
+
+  WriteLatency unexplained = round.latency;
+  if (!has_deficit) {
+    limit_sum(unexplained.device_wait_seconds, unexplained.network_seconds,
+              peers.mean_queue_seconds());
+  }
+  if (!has_deficit && !is_service_unexplained) {
+    limit_sum(unexplained.pause_seconds, unexplained.device_seconds, peers.mean_service_seconds());
+  }
+  samples_.push_back(
+      {.duration = round.duration,
+       .latency = round.latency,
+       .unexplained_latency = unexplained,
+       .is_load_independent = (has_punctual_loop || has_idle_loop) &&
+                              unexplained.get_service_seconds() >= unexplained.get_queue_seconds()});
+  Duration duration{};
+  for (const Sample& sample : samples_) {
+    duration += sample.duration;
+  }
+  for (; duration - samples_.front().duration >= kWindow; samples_.pop_front()) {
+    duration -= samples_.front().duration;
+  }
+}
+
+std::optional<Slowness> LatencyComparison::diagnose_latency(const pb::SpeedReport& own,
+                                                            const pb::SpeedReport& peers) const {
+  const WriteLatency mean = compute_mean(&Sample::unexplained_latency, peers);
+  // Groups gain nothing by a move to peers that are late themselves.
+  if (own.current().requests() == 0 || get_mean_latency(peers) >= to_seconds(kLateProbeLatency) ||
+      mean.get_total_seconds() <= compute_limit_seconds(peers)) {
+    return std::nullopt;
+  }
+  const std::string_view resource =
+      mean.pause_seconds > mean.device_seconds + mean.get_queue_seconds()
+          ? kCpuResource
+          : name_slow_resource(own, peers, mean.network_seconds > mean.get_total_seconds() / 2);
+  const bool is_load_independent =
+      2 * std::ranges::count(samples_, true, &Sample::is_load_independent) > std::ssize(samples_);
+  return Slowness{
+      .reason = fmt::format("its {} is too slow: a write takes {:.0f} ms or more, expected {:.0f}",
+                            resource, 1000 * mean.get_total_seconds(),
+                            1000 * get_mean_latency(peers)),
+      .confirmation_time = kConfirmationTime,
+      .is_device = resource == kDeviceResource,
+      .is_network = resource == kNetworkResource,
+      .relative_speed = is_load_independent ? 0 : compute_relative_speed(own, peers)};
+}
+
+bool LatencyComparison::has_recovered(const pb::SpeedReport& peers) const {
+  return compute_mean(&Sample::unexplained_latency, peers).get_total_seconds() <
+         kRecoveryFraction * compute_limit_seconds(peers);
+}
+
+bool LatencyComparison::is_congested(const pb::SpeedReport& peers) const {
+  return compute_mean(&Sample::latency, peers).get_total_seconds() >
+         kCongestedLatencyFactor * get_mean_latency(peers) + to_seconds(kProbeJitter);
+}
+
+WriteLatency LatencyComparison::compute_mean(WriteLatency Sample::* latency,
+                                             const pb::SpeedReport& peers) const {
+  Duration duration{};
+  for (const Sample& sample : samples_) {
+    duration += sample.duration;
+  }
+  const double max_seconds = kMaxSampleFactor * compute_limit_seconds(peers);
+  WriteLatency mean;
+  for (const Sample& sample : samples_) {
+    const WriteLatency& value = sample.*latency;
+    // One pause of this process is one observation.
+    const double weight = to_seconds(std::min(sample.duration, 2 * kPeerHeartbeatInterval)) /
+                          to_seconds(std::max(duration, kWindow / 2)) * max_seconds /
+                          std::max(max_seconds, value.get_total_seconds());
+    mean.pause_seconds += weight * value.pause_seconds;
+    mean.device_seconds += weight * value.device_seconds;
+    mean.device_wait_seconds += weight * value.device_wait_seconds;
+    mean.network_seconds += weight * value.network_seconds;
+  }
+  return mean;
+}
+
+}  // namespace flowdisk

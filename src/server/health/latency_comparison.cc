@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "server/health/failure_detection.h"
 
@@ -10,6 +11,8 @@ namespace flowdisk {
 namespace {
 
 constexpr Duration kWindow = 2s;
+/// The mean age of the window's samples, so that all means rise together in a pool that slows down.
+constexpr Duration kPeerAveragingTime = kWindow / 2;
 /// The limit is this many times the peers' latency, and at least `kMaxWriteLatency`.
 constexpr double kLimitFactor = 2;
 /// A sample counts with at most this many times the limit.
@@ -21,15 +24,6 @@ constexpr double kCongestedLatencyFactor = 1.5;
 constexpr Duration kProbeJitter = 5ms;
 /// Above this, short tasks queue in the event loop although its timers are punctual.
 constexpr double kBusyCpuShare = 0.8;
-constexpr Duration kConfirmationTime = 2500ms;
-
-double get_mean_latency(const pb::SpeedReport& peers) {
-  return peers.mean_service_seconds() + peers.mean_queue_seconds();
-}
-
-double compute_limit_seconds(const pb::SpeedReport& peers) {
-  return std::max(to_seconds(kMaxWriteLatency), kLimitFactor * get_mean_latency(peers));
-}
 
 /// Returns true if the units and requests are under `factor` times the peers', and the data is not
 /// above theirs. Each rate may exceed its bound by `spare_rate`.
@@ -42,8 +36,8 @@ bool has_load_below(const pb::Throughput& own, const pb::Throughput& peers, doub
 }
 
 /// In a queue with random arrivals, the latency doubles with this many more jobs per second.
-double compute_spare_rate(const pb::SpeedReport& peers) {
-  const double seconds = peers.mean_service_seconds() + peers.device_wait_seconds();
+double compute_spare_rate(const WriteLatency& latency) {
+  const double seconds = latency.device_seconds + latency.device_wait_seconds;
   return seconds > 0 ? 0.5 / seconds : 0;
 }
 
@@ -56,8 +50,34 @@ void limit_sum(double& first, double& second, double max_sum) {
 
 }  // namespace
 
+void PeerLatencyTable::record_report(ServerId peer, const pb::SpeedReport& report,
+                                     Duration duration) {
+  const auto [entry, is_new] = means_.try_emplace(peer);
+  const double weight =
+      is_new ? 1 : std::min(1.0, to_seconds(duration) / to_seconds(kPeerAveragingTime));
+  WriteLatency& mean = entry->second;
+  mean.device_seconds = std::lerp(mean.device_seconds, report.device_seconds(), weight);
+  mean.device_wait_seconds =
+      std::lerp(mean.device_wait_seconds, report.device_wait_seconds(), weight);
+  mean.network_seconds = std::lerp(mean.network_seconds, report.network_seconds(), weight);
+}
+
+WriteLatency PeerLatencyTable::compute_median(std::span<const ServerId> peers) const {
+  WriteLatency median;
+  for (const auto part : {&WriteLatency::device_seconds, &WriteLatency::device_wait_seconds,
+                          &WriteLatency::network_seconds}) {
+    std::vector<double> values(peers.size());
+    std::ranges::transform(peers, values.begin(),
+                           [&](ServerId peer) { return means_.at(peer).*part; });
+    median.*part = compute_median_value(std::move(values));
+  }
+  return median;
+}
+
 void LatencyComparison::record_round(const Round& round, const pb::SpeedReport& own,
                                      const pb::SpeedReport& peers) {
+  peer_seconds_ = round.peer_latency.get_total_seconds();
+  is_leave_cheap_ = round.is_leave_cheap;
   // A closed loop queues at the slowest server, however small its deficit. Less work or late timers
   // show that the deficit is real.
   const bool has_deficit =
@@ -71,15 +91,18 @@ void LatencyComparison::record_round(const Round& round, const pb::SpeedReport& 
                                     (round.is_leave_cheap && round.cpu_share < kSaturatedCpuShare);
   const bool is_service_unexplained =
       has_unsaturated_loop &&
-      has_load_below(own.current(), peers.current(), kEqualLoadFactor, compute_spare_rate(peers));
+      has_load_below(own.current(), peers.current(), kEqualLoadFactor, compute_spare_rate(round.peer_latency));
 
   WriteLatency unexplained = round.latency;
+  if (own.late_time_share() <= 2 * peers.late_time_share()) {
+    unexplained.pause_seconds = 0;
+  }
   if (!has_deficit) {
     limit_sum(unexplained.device_wait_seconds, unexplained.network_seconds,
-              peers.mean_queue_seconds());
+              round.peer_latency.get_queue_seconds());
   }
   if (!has_deficit && !is_service_unexplained) {
-    limit_sum(unexplained.pause_seconds, unexplained.device_seconds, peers.mean_service_seconds());
+    limit_sum(unexplained.pause_seconds, unexplained.device_seconds, round.peer_latency.get_service_seconds());
   }
   samples_.push_back(
       {.duration = round.duration,
@@ -98,45 +121,51 @@ void LatencyComparison::record_round(const Round& round, const pb::SpeedReport& 
 
 std::optional<Slowness> LatencyComparison::diagnose_latency(const pb::SpeedReport& own,
                                                             const pb::SpeedReport& peers) const {
-  const WriteLatency mean = compute_mean(&Sample::unexplained_latency, peers);
+  const WriteLatency mean = compute_mean(&Sample::unexplained_latency);
   // Groups gain nothing by a move to peers that are late themselves.
-  if (own.current().requests() == 0 || get_mean_latency(peers) >= to_seconds(kLateProbeLatency) ||
-      mean.get_total_seconds() <= compute_limit_seconds(peers)) {
+  if (own.current().requests() == 0 || peer_seconds_ >= to_seconds(kLateProbeLatency) ||
+      mean.get_total_seconds() <= compute_limit_seconds()) {
     return std::nullopt;
   }
   const std::string_view resource =
       mean.pause_seconds > mean.device_seconds + mean.get_queue_seconds()
           ? kCpuResource
           : name_slow_resource(own, peers, mean.network_seconds > mean.get_total_seconds() / 2);
+  // The greater the harm, the sooner the leave. It gains nothing once the delays have ended.
+  const double limit_seconds = compute_limit_seconds();
+  const Sample& latest = samples_.back();
+  const double urgency =
+      is_leave_cheap_ && latest.unexplained_latency.get_total_seconds() > limit_seconds
+          ? mean.get_total_seconds() / limit_seconds
+          : 1;
   const bool is_load_independent =
       2 * std::ranges::count(samples_, true, &Sample::is_load_independent) > std::ssize(samples_);
   return Slowness{
       .reason = fmt::format("its {} is too slow: a write takes {:.0f} ms or more, expected {:.0f}",
                             resource, 1000 * mean.get_total_seconds(),
-                            1000 * get_mean_latency(peers)),
-      .confirmation_time = kConfirmationTime,
+                            1000 * peer_seconds_),
+      .confirmation_time = from_seconds(to_seconds(kConfirmationTime) / urgency),
       .is_device = resource == kDeviceResource,
       .is_network = resource == kNetworkResource,
       .relative_speed = is_load_independent ? 0 : compute_relative_speed(own, peers)};
 }
 
-bool LatencyComparison::has_recovered(const pb::SpeedReport& peers) const {
-  return compute_mean(&Sample::unexplained_latency, peers).get_total_seconds() <
-         kRecoveryFraction * compute_limit_seconds(peers);
+bool LatencyComparison::has_recovered() const {
+  return compute_mean(&Sample::unexplained_latency).get_total_seconds() <
+         kRecoveryFraction * compute_limit_seconds();
 }
 
-bool LatencyComparison::is_congested(const pb::SpeedReport& peers) const {
-  return compute_mean(&Sample::latency, peers).get_total_seconds() >
-         kCongestedLatencyFactor * get_mean_latency(peers) + to_seconds(kProbeJitter);
+bool LatencyComparison::is_congested() const {
+  return compute_mean(&Sample::latency).get_total_seconds() >
+         kCongestedLatencyFactor * peer_seconds_ + to_seconds(kProbeJitter);
 }
 
-WriteLatency LatencyComparison::compute_mean(WriteLatency Sample::* latency,
-                                             const pb::SpeedReport& peers) const {
+WriteLatency LatencyComparison::compute_mean(WriteLatency Sample::* latency) const {
   Duration duration{};
   for (const Sample& sample : samples_) {
     duration += sample.duration;
   }
-  const double max_seconds = kMaxSampleFactor * compute_limit_seconds(peers);
+  const double max_seconds = kMaxSampleFactor * compute_limit_seconds();
   WriteLatency mean;
   for (const Sample& sample : samples_) {
     const WriteLatency& value = sample.*latency;
@@ -150,6 +179,10 @@ WriteLatency LatencyComparison::compute_mean(WriteLatency Sample::* latency,
     mean.network_seconds += weight * value.network_seconds;
   }
   return mean;
+}
+
+double LatencyComparison::compute_limit_seconds() const {
+  return std::max(to_seconds(kMaxWriteLatency), kLimitFactor * peer_seconds_);
 }
 
 }  // namespace flowdisk

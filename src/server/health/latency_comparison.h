@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <optional>
 
 #include "server/health/speed_comparison.h"
@@ -24,12 +25,25 @@ struct WriteLatency {
   double get_total_seconds() const { return get_service_seconds() + get_queue_seconds(); }
 };
 
+/// Averages the probes that each peer reports. They show no `pause_seconds`.
+class PeerLatencyTable {
+ public:
+  /// `duration` is the time since the previous call.
+  void record_report(ServerId peer, const pb::SpeedReport& report, Duration duration);
+  /// Requires a peer, and a report of each.
+  WriteLatency compute_median(std::span<const ServerId> peers) const;
+
+ private:
+  std::map<ServerId, WriteLatency> means_;
+};
+
 class LatencyComparison {
  public:
   /// One round of heartbeats.
   struct Round {
     Duration duration{};
     WriteLatency latency;
+    WriteLatency peer_latency;
     /// As in `diagnose_starvation`.
     double cpu_share = 0;
     /// The pool loses less by this server's leave than by the wait for it, even if the server still
@@ -46,10 +60,10 @@ class LatencyComparison {
   std::optional<Slowness> diagnose_latency(const pb::SpeedReport& own,
                                            const pb::SpeedReport& peers) const;
   /// Returns true if that latency is well below the limit.
-  bool has_recovered(const pb::SpeedReport& peers) const;
+  bool has_recovered() const;
   /// Returns true if the whole latency is well above the peers'. A server with only a part of its
   /// groups then has no room for more.
-  bool is_congested(const pb::SpeedReport& peers) const;
+  bool is_congested() const;
 
  private:
   struct Sample {
@@ -62,9 +76,13 @@ class LatencyComparison {
   };
 
   /// Scales each sample down to a few times the limit, so that one long delay decides nothing.
-  WriteLatency compute_mean(WriteLatency Sample::* latency, const pb::SpeedReport& peers) const;
+  WriteLatency compute_mean(WriteLatency Sample::* latency) const;
+  double compute_limit_seconds() const;
 
   std::deque<Sample> samples_;
+  /// Of the latest round.
+  double peer_seconds_ = 0;
+  bool is_leave_cheap_ = false;
 };
 
 }  // namespace flowdisk

@@ -25,6 +25,8 @@ class NetworkProbe {
 
   /// Returns the latest round trip, or the time without any reply if that is longer.
   Duration get_latency() const;
+  /// Of this process, or `Duration::max()`.
+  Duration get_shortest_round_trip() const { return shortest_round_trip_; }
   /// Returns the calls of `send_probe` since the latest reply.
   int get_unanswered_count() const { return unanswered_count_; }
   /// Returns true if every path has been tried twice since the latest reply.

@@ -3,12 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <vector>
 
 namespace flowdisk {
 namespace {
 
-constexpr Duration kConfirmationTime = 2500ms;
 /// For a device below `1 / kCollapsedDeviceFactor`. About the timeout of a device request.
 constexpr Duration kCollapseConfirmationTime = 750ms;
 
@@ -104,8 +102,7 @@ double compute_median(std::span<const pb::SpeedReport* const> reports, Getter ge
   for (const pb::SpeedReport* report : reports) {
     values.push_back(std::invoke(get_value, *report));
   }
-  std::ranges::sort(values);
-  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+  return compute_median_value(std::move(values));
 }
 
 pb::Throughput compute_median_throughput(std::span<const pb::SpeedReport* const> reports,
@@ -138,6 +135,11 @@ bool is_cpu_saturated(const pb::SpeedReport& own, const pb::SpeedReport& peers, 
   return is_starved(own, peers) && cpu_share >= kSaturatedCpuShare;
 }
 
+double compute_median_value(std::vector<double> values) {
+  std::ranges::sort(values);
+  return (values[(values.size() - 1) / 2] + values[values.size() / 2]) / 2;
+}
+
 pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports) {
   using Report = pb::SpeedReport;
   Report median;
@@ -148,17 +150,6 @@ pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> rep
   median.set_device_capacity(compute_median(reports, &Report::device_capacity));
   *median.mutable_current() = compute_median_throughput(reports, &Report::current);
   *median.mutable_proved() = compute_median_throughput(reports, &Report::proved);
-  // A server of release 0.3.0 reports only its latest probes.
-  median.set_mean_service_seconds(compute_median(reports, [](const Report& report) {
-    return report.has_mean_service_seconds() ? report.mean_service_seconds()
-                                             : report.device_seconds();
-  }));
-  median.set_mean_queue_seconds(compute_median(reports, [](const Report& report) {
-    return report.has_mean_queue_seconds()
-               ? report.mean_queue_seconds()
-               : report.device_wait_seconds() + report.network_seconds();
-  }));
-  median.set_reserved_share(compute_median(reports, &Report::reserved_share));
   return median;
 }
 

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/types.h"
 #include "protocol/peer.pb.h"
@@ -17,6 +18,8 @@ namespace flowdisk {
 inline constexpr Duration kLateProbeLatency = 100ms;
 /// The mean latency that a disk with 64 requests in flight can afford at 2,000 IOPS.
 inline constexpr Duration kMaxWriteLatency = 32ms;
+/// The usual `Slowness::confirmation_time`.
+inline constexpr Duration kConfirmationTime = 2500ms;
 /// `SpeedMeter` samples the timers closely from this `late_time_share` on.
 inline constexpr double kPausedTimeShare = 0.25;
 /// A loop that its own work makes late runs for this share of the time or more.
@@ -46,6 +49,8 @@ struct Slowness {
 
 /// Returns the seconds that the probes of a reserved write have taken.
 double get_latency(const pb::SpeedReport& report);
+/// Requires a value.
+double compute_median_value(std::vector<double> values);
 /// Returns the median of each field. Requires a report.
 pb::SpeedReport compute_median_speed(std::span<const pb::SpeedReport* const> reports);
 

@@ -1,7 +1,6 @@
 #include "server/health/speed_meter.h"
 
 #include <algorithm>
-#include <cmath>
 
 #include "server/health/speed_comparison.h"
 
@@ -12,7 +11,6 @@ constexpr Duration kWindow = 1s;
 /// A throughput counts as proved for one to two of these.
 constexpr Duration kProofPeriod = 30s;
 constexpr Duration kDelayTimerInterval = 5ms;
-constexpr Duration kLatencyAveragingTime = 1s;
 /// How long the delay timer runs after a pause. The caller's timer measures only the part of a
 /// pause that follows its deadline. At longer intervals, pauses confirm no slowness.
 constexpr Duration kPauseTrackingTime = 5s;
@@ -61,9 +59,8 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay, bool tracks_paus
   current.set_transferred_units(current.written_units() +
                                 (totals_.sent_bytes - start.sent_bytes) / seconds / kUnitBytes);
   *report.mutable_proved() = record_proved_throughput(current);
-  report.set_reserved_share(context_.device.get_load().reserved_permille / 1000.0 *
-                            device.capacity_units / std::max(1.0, device.device_capacity_units));
-  measure_write_latency(history_.back(), report);
+  due_units_ = context_.device.get_load().reserved_permille / 1000.0 * device.capacity_units;
+  write_latency_ = measure_write_latency(history_.back());
   history_.push_back(totals_);
 
   const bool expects_pause = tracks_pauses && (pause_time_ > totals_.time - kPauseTrackingTime ||
@@ -77,27 +74,19 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay, bool tracks_paus
   return report;
 }
 
-void SpeedMeter::measure_write_latency(const Totals& round_start, pb::SpeedReport& report) {
-  const double seconds = to_seconds(totals_.time - round_start.time);
+WriteLatency SpeedMeter::measure_write_latency(const Totals& round_start) const {
+  Duration round_trip = network_probe_.has_unanswered_probes() ? 0s : network_probe_.get_latency();
   // The network probe includes the delays of its one peer, which it leaves only when it is late.
   // The heartbeats reach many peers.
-  const Duration round_trip = network_probe_.has_unanswered_probes() ? 0s
-                                                                     : network_probe_.get_latency();
-  const Duration network_delay = round_trip > kLateProbeLatency
-                                     ? round_trip
-                                     : std::min(round_trip, context_.queue_delay.get_delay());
-  write_latency_ = {
-      .pause_seconds =
-          (totals_.squared_delay_seconds - round_start.squared_delay_seconds) / 2 / seconds,
-      .device_seconds = report.device_seconds(),
-      .device_wait_seconds = report.device_wait_seconds(),
-      .network_seconds = to_seconds(network_delay)};
-  const double weight = std::min(1.0, seconds / to_seconds(kLatencyAveragingTime));
-  mean_service_seconds_ =
-      std::lerp(mean_service_seconds_, write_latency_.get_service_seconds(), weight);
-  mean_queue_seconds_ = std::lerp(mean_queue_seconds_, write_latency_.get_queue_seconds(), weight);
-  report.set_mean_service_seconds(mean_service_seconds_);
-  report.set_mean_queue_seconds(mean_queue_seconds_);
+  if (round_trip <= kLateProbeLatency) {
+    round_trip = std::min(round_trip, std::min(round_trip, network_probe_.get_shortest_round_trip()) +
+                                          context_.queue_delay.get_delay());
+  }
+  return {.pause_seconds = (totals_.squared_delay_seconds - round_start.squared_delay_seconds) / 2 /
+                           to_seconds(totals_.time - round_start.time),
+          .device_seconds = to_seconds(device_probe_.get_service_time()),
+          .device_wait_seconds = to_seconds(device_probe_.get_wait_time()),
+          .network_seconds = to_seconds(round_trip)};
 }
 
 // In a queue with random arrivals, the throughput plus one probe per latency is the capacity.

@@ -33,6 +33,8 @@ class SpeedMeter {
   double get_cpu_share() const { return cpu_share_; }
   /// Of the latest round.
   const WriteLatency& get_write_latency() const { return write_latency_; }
+  /// Returns the units per second that the device has recently served by their deadlines.
+  double get_due_units() const { return due_units_; }
   const NetworkProbe& get_network_probe() const { return network_probe_; }
   /// Returns the time that a reserved write would take.
   Duration get_probe_latency() const;
@@ -52,7 +54,7 @@ class SpeedMeter {
   };
 
   /// `round_start` has the totals at the end of the previous round.
-  void measure_write_latency(const Totals& round_start, pb::SpeedReport& report);
+  WriteLatency measure_write_latency(const Totals& round_start) const;
   void record_timer_delay(Duration delay);
   void start_delay_timer();
   void handle_delay_timer();
@@ -62,9 +64,7 @@ class SpeedMeter {
   std::function<Duration()> get_cpu_time_;
   double cpu_share_ = 1;
   WriteLatency write_latency_;
-  /// Exponentially weighted, of the two parts of `write_latency_`.
-  double mean_service_seconds_ = 0;
-  double mean_queue_seconds_ = 0;
+  double due_units_ = 0;
   NetworkProbe network_probe_;
   DeviceLatencyProbe device_probe_{context_};
   Totals totals_;

@@ -75,7 +75,6 @@ void SpeedMonitor::run_round() {
         lifetime_.guard([this] { capacity_time_ = context_.loop.now(); }));
   }
   if (is_slow || is_on_trial(entry) || meter_.get_probe_latency() > kLateProbeLatency ||
-      own.device_wait_seconds() + own.device_seconds() > to_seconds(kMaxWriteLatency) ||
       probe_time_ <= now - kIdleProbeInterval) {
     probe_time_ = now;
     meter_.send_probes(list_probed_peers(peers));
@@ -105,15 +104,17 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   reports.reserve(peers.size());
   for (const ServerId peer : peers) {
     reports.push_back(&monitor_.get_peer(peer).reply.speed());
+    peer_latencies_.record_report(peer, *reports.back(), elapsed);
   }
   const pb::SpeedReport median = compute_median_speed(reports);
   latency_.record_round({.duration = elapsed,
                          .latency = meter_.get_write_latency(),
+                         .peer_latency = peer_latencies_.compute_median(peers),
                          .cpu_share = meter_.get_cpu_share(),
                          .is_leave_cheap = is_on_trial(entry) || is_leave_cheap()},
                         report.speed(), median);
-  has_high_latency_ &= !latency_.has_recovered(median);
-  if (lacks_headroom(median)) {
+  has_high_latency_ &= !latency_.has_recovered();
+  if (lacks_headroom()) {
     congested_time_ = now;
   }
   if (was_device_slow_ && has_degraded_device(report.speed(), median, peak_capacity_)) {
@@ -138,11 +139,17 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     }
   }
   // In a small pool, the peers may lack the capacity for this server's reserved load.
-  const bool is_latency_judged = !slowness && (is_on_trial(entry) || is_leave_cheap() ||
-                                               median.reserved_share() * (peers.size() + 1) <
-                                                   kMaxReservedShare * peers.size());
-  if (is_latency_judged) {
-    slowness = latency_.diagnose_latency(report.speed(), median);
+  const bool can_peers_take_load =
+      is_on_trial(entry) || is_leave_cheap() ||
+      meter_.get_due_units() * (peers.size() + 1) <
+ kMaxReservedShare * median.device_capacity() * peers.size();
+  const std::optional<Slowness> lateness =
+      can_peers_take_load ? latency_.diagnose_latency(report.speed(), median) : std::nullopt;
+  if (!slowness) {
+    slowness = lateness;
+  } else if (lateness) {
+    slowness->confirmation_time =
+        std::min(slowness->confirmation_time, lateness->confirmation_time);
   }
   if (!slowness) {
     return is_departing(entry) && is_slow_without_load(median) &&
@@ -163,7 +170,7 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     }
     report.set_slowness(slowness->reason);
     relative_speed_ = slowness->relative_speed;
-    has_high_latency_ = is_latency_judged;
+    has_high_latency_ = lateness.has_value();
     was_device_slow_ = slowness->is_device;
     was_network_slow_ = slowness->is_network;
     was_cpu_saturated_ = is_cpu_saturated(report.speed(), median, meter_.get_cpu_share());
@@ -181,9 +188,9 @@ bool SpeedMonitor::is_slow_without_load(const pb::SpeedReport& median) const {
          (has_frequent_pauses(own, median) && is_leave_cheap());
 }
 
-bool SpeedMonitor::lacks_headroom(const pb::SpeedReport& median) const {
+bool SpeedMonitor::lacks_headroom() const {
   // The probes look like the peers' if the same resource is saturated there too.
-  return latency_.is_congested(median) ||
+  return latency_.is_congested() ||
          (was_network_slow_ && meter_.get_network_probe().get_fast_reply_time() <= slow_time_) ||
          (was_cpu_saturated_ &&
           meter_.get_cpu_share() * (served_quarters_ + 1) >= served_quarters_);

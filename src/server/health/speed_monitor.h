@@ -52,7 +52,7 @@ class SpeedMonitor {
   /// For a server that is out or departs.
   bool is_slow_without_load(const pb::SpeedReport& median) const;
   /// For a server on trial.
-  bool lacks_headroom(const pb::SpeedReport& median) const;
+  bool lacks_headroom() const;
   /// Omits the servers of this machine from `peers`, unless no other remains.
   std::vector<ServerId> list_probed_peers(std::vector<ServerId> peers) const;
 
@@ -60,8 +60,9 @@ class SpeedMonitor {
   PeerMonitor& monitor_;
   SpeedMeter meter_;
   double peak_capacity_ = 0;
+  PeerLatencyTable peer_latencies_;
   LatencyComparison latency_;
-  /// The latest request for an eviction was for the latency, which has not recovered since.
+  /// The latest request for an eviction came with a high latency, which has not recovered since.
   bool has_high_latency_ = false;
   std::optional<double> relative_speed_;
   /// These two are of the `Slowness` of the latest request for an eviction.

@@ -18,8 +18,6 @@ void set_rates(pb::SpeedReport& report, double units, double written_units) {
 class LatencyComparisonTest : public testing::Test {
  protected:
   LatencyComparisonTest() {
-    peers.set_mean_service_seconds(0.001);
-    peers.set_mean_queue_seconds(0.005);
     peers.set_device_capacity(75'000);
     peers.mutable_proved()->set_units(12'000);
     set_rates(peers, 4000, 2000);
@@ -28,7 +26,7 @@ class LatencyComparisonTest : public testing::Test {
 
   void record_rounds(const WriteLatency& latency, int round_count = 8) {
     for (int index = 0; index < round_count; ++index) {
-      comparison.record_round({250ms, latency, cpu_share, is_leave_cheap}, own, peers);
+      comparison.record_round({250ms, latency, peer_latency, cpu_share, is_leave_cheap}, own, peers);
     }
   }
 
@@ -42,6 +40,7 @@ class LatencyComparisonTest : public testing::Test {
   LatencyComparison comparison;
   pb::SpeedReport own;
   pb::SpeedReport peers;
+  WriteLatency peer_latency{.device_seconds = 0.001, .network_seconds = 0.005};
   double cpu_share = 1;
   bool is_leave_cheap = true;
 };
@@ -49,7 +48,7 @@ class LatencyComparisonTest : public testing::Test {
 // The rates and delays are those of journal/where-the-time-goes.md.
 TEST_F(LatencyComparisonTest, InALargePoolALateServerLeavesUnlessItsWorkExplainsTheDelay) {
   const WriteLatency latency{.device_seconds = 0.2, .device_wait_seconds = 0.2};
-  peers.set_mean_service_seconds(0.015);
+  peer_latency.device_seconds = 0.015;
   set_rates(peers, 10'581, 4900);
   own = peers;
   EXPECT_FALSE(is_slow(latency));
@@ -71,7 +70,6 @@ TEST_F(LatencyComparisonTest, LongPausesCountUnlessThePeersShareThemOrTheServerI
   EXPECT_FALSE(is_slow(latency));
   own.mutable_current()->set_requests(4000);
   peers.set_late_time_share(0.25);
-  peers.set_mean_service_seconds(0.07 * 0.25 / 0.4);
   EXPECT_FALSE(is_slow(latency));
 }
 
@@ -116,14 +114,15 @@ TEST_F(LatencyComparisonTest, ASlowWriteCountsAtAnyLoadThatThePeersDevicesWouldC
 
 TEST_F(LatencyComparisonTest, NoServerIsSlowBesideLatePeers) {
   cpu_share = 0;
-  peers.set_mean_queue_seconds(0.1);
+  peer_latency.network_seconds = 0.1;
   EXPECT_FALSE(is_slow({.device_seconds = 1}));
 }
 
 TEST_F(LatencyComparisonTest, OneLongPauseIsNoSlownessButOneInEverySecondIs) {
   cpu_share = 0;
+  own.set_late_time_share(0.5);
   const auto record_pause = [&] {
-    comparison.record_round({600ms, {.pause_seconds = 0.3}, cpu_share, is_leave_cheap}, own, peers);
+    comparison.record_round({600ms, {.pause_seconds = 0.3}, peer_latency, cpu_share, is_leave_cheap}, own, peers);
     record_rounds({}, 2);
   };
   record_rounds({});
@@ -133,15 +132,46 @@ TEST_F(LatencyComparisonTest, OneLongPauseIsNoSlownessButOneInEverySecondIs) {
   EXPECT_TRUE(comparison.diagnose_latency(own, peers));
 }
 
+TEST_F(LatencyComparisonTest, AHigherLatencyShortensTheConfirmationWhileItLasts) {
+  const auto get_confirmation_seconds = [&] {
+    return to_seconds(comparison.diagnose_latency(own, peers).value_or(Slowness{}).confirmation_time);
+  };
+  cpu_share = 0;
+  record_rounds({.device_seconds = 0.064});
+  EXPECT_NEAR(get_confirmation_seconds(), 2.5 / 2, 0.001);
+  record_rounds({.device_seconds = 1});
+  EXPECT_NEAR(get_confirmation_seconds(), 2.5 / 3, 0.001);
+  record_rounds({}, 1);
+  EXPECT_EQ(get_confirmation_seconds(), 2.5);
+  is_leave_cheap = false;
+  record_rounds({.device_seconds = 1});
+  EXPECT_EQ(get_confirmation_seconds(), 2.5);
+}
+
 TEST_F(LatencyComparisonTest, ARecoveryNeedsALatencyWellBelowTheLimit) {
   cpu_share = 0;
   EXPECT_FALSE(is_slow({.device_seconds = 0.03}));
-  EXPECT_FALSE(comparison.has_recovered(peers));
+  EXPECT_FALSE(comparison.has_recovered());
   record_rounds({.device_seconds = 0.02});
-  EXPECT_TRUE(comparison.has_recovered(peers));
-  EXPECT_TRUE(comparison.is_congested(peers));
+  EXPECT_TRUE(comparison.has_recovered());
+  EXPECT_TRUE(comparison.is_congested());
   record_rounds({.device_seconds = 0.013});
-  EXPECT_FALSE(comparison.is_congested(peers));
+  EXPECT_FALSE(comparison.is_congested());
+}
+
+TEST(PeerLatencyTable, TheMedianIsOfEachPeersMean) {
+  PeerLatencyTable table;
+  const std::array<ServerId, 3> peers{0, 1, 2};
+  // In each round, only one peer has a late probe.
+  for (ServerId round = 0; round < 30; ++round) {
+    for (const ServerId peer : peers) {
+      pb::SpeedReport report;
+      report.set_device_seconds(round % 3 == peer ? 0.09 : 0);
+      report.set_network_seconds(peer == 0 ? 1 : 0.005);
+      table.record_report(peer, report, 250ms);
+    }
+  }
+  EXPECT_NEAR(table.compute_median(peers).get_total_seconds(), 0.035, 0.002);
 }
 
 }  // namespace

@@ -20,8 +20,6 @@ class SpeedComparison : public testing::Test {
   SpeedComparison() {
     peers.set_network_seconds(0.005);
     peers.set_device_seconds(0.001);
-    peers.set_mean_queue_seconds(0.005);
-    peers.set_mean_service_seconds(0.001);
     peers.set_device_capacity(75'000);
     *peers.mutable_proved() = make_throughput(20'000, 20'000, 9000);
     set_current_rates(4000, 4000, 2000);
@@ -212,16 +210,6 @@ TEST_F(SpeedComparison, TheMedianIgnoresOneUnusualPeer) {
   *own.mutable_proved() = make_throughput(1e6, 1e6, 1e6);
   const std::array<const pb::SpeedReport*, 3> reports{&peers, &own, &peers};
   EXPECT_EQ(compute_median_speed(reports).DebugString(), peers.DebugString());
-}
-
-TEST_F(SpeedComparison, TheLatestProbesStandForTheMeansThatAnOlderReleaseLacks) {
-  own.clear_mean_service_seconds();
-  own.clear_mean_queue_seconds();
-  own.set_device_seconds(0.04);
-  own.set_device_wait_seconds(0.01);
-  const std::array<const pb::SpeedReport*, 3> reports{&own, &peers, &own};
-  EXPECT_FLOAT_EQ(compute_median_speed(reports).mean_service_seconds(), 0.04);
-  EXPECT_FLOAT_EQ(compute_median_speed(reports).mean_queue_seconds(), 0.015);
 }
 
 }  // namespace

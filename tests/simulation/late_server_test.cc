@@ -62,9 +62,7 @@ class LateServer : public testing::Test {
 
 TEST_F(LateServer, LimitsNoDiskWithoutHotBlocks) { EXPECT_GE(measure_served_share(0, 35ms), 0.99); }
 
-TEST_F(LateServer, LimitsNoDiskWithHotBlocks) {
-  EXPECT_GE(measure_served_share(0.6, 35ms), 0.99);
-}
+TEST_F(LateServer, LimitsNoDiskWithHotBlocks) { EXPECT_GE(measure_served_share(0.6, 35ms), 0.99); }
 
 TEST_F(LateServer, LimitsNoDiskWithHotBlocksAtAShortLatency) {
   EXPECT_GE(measure_served_share(0.6, 5ms), 0.99);

@@ -85,13 +85,14 @@ void LatencyComparison::record_round(const Round& round, const pb::SpeedReport& 
       has_load_below(own.current(), peers.current(),
                      has_frequent_pauses(own, peers) ? kEqualLoadFactor : 1 / kEqualLoadFactor);
   // The long iterations of a busy loop look like pauses, and delay the device's completions.
-  const bool has_punctual_loop = own.late_time_share() < kPausedTimeShare && round.cpu_share < kBusyCpuShare;
+  const bool has_punctual_loop =
+      own.late_time_share() < kPausedTimeShare && round.cpu_share < kBusyCpuShare;
   const bool has_idle_loop = round.cpu_share < kStarvedCpuShare;
   const bool has_unsaturated_loop = has_punctual_loop || has_idle_loop ||
                                     (round.is_leave_cheap && round.cpu_share < kSaturatedCpuShare);
   const bool is_service_unexplained =
-      has_unsaturated_loop &&
-      has_load_below(own.current(), peers.current(), kEqualLoadFactor, compute_spare_rate(round.peer_latency));
+      has_unsaturated_loop && has_load_below(own.current(), peers.current(), kEqualLoadFactor,
+                                             compute_spare_rate(round.peer_latency));
 
   WriteLatency unexplained = round.latency;
   if (own.late_time_share() <= 2 * peers.late_time_share()) {
@@ -102,14 +103,15 @@ void LatencyComparison::record_round(const Round& round, const pb::SpeedReport& 
               round.peer_latency.get_queue_seconds());
   }
   if (!has_deficit && !is_service_unexplained) {
-    limit_sum(unexplained.pause_seconds, unexplained.device_seconds, round.peer_latency.get_service_seconds());
+    limit_sum(unexplained.pause_seconds, unexplained.device_seconds,
+              round.peer_latency.get_service_seconds());
   }
-  samples_.push_back(
-      {.duration = round.duration,
-       .latency = round.latency,
-       .unexplained_latency = unexplained,
-       .is_load_independent = (has_punctual_loop || has_idle_loop) &&
-                              unexplained.get_service_seconds() >= unexplained.get_queue_seconds()});
+  samples_.push_back({.duration = round.duration,
+                      .latency = round.latency,
+                      .unexplained_latency = unexplained,
+                      .is_load_independent =
+                          (has_punctual_loop || has_idle_loop) &&
+                          unexplained.get_service_seconds() >= unexplained.get_queue_seconds()});
   Duration duration{};
   for (const Sample& sample : samples_) {
     duration += sample.duration;
@@ -142,8 +144,7 @@ std::optional<Slowness> LatencyComparison::diagnose_latency(const pb::SpeedRepor
       2 * std::ranges::count(samples_, true, &Sample::is_load_independent) > std::ssize(samples_);
   return Slowness{
       .reason = fmt::format("its {} is too slow: a write takes {:.0f} ms or more, expected {:.0f}",
-                            resource, 1000 * mean.get_total_seconds(),
-                            1000 * peer_seconds_),
+                            resource, 1000 * mean.get_total_seconds(), 1000 * peer_seconds_),
       .confirmation_time = from_seconds(to_seconds(kConfirmationTime) / urgency),
       .is_device = resource == kDeviceResource,
       .is_network = resource == kNetworkResource,

@@ -1,6 +1,6 @@
-// Decides whether a server has much less capacity than its peers. A tenant can make a server late, but only
-// by making it work: each rule therefore pairs a delay with a throughput that is far too low.
-// journal/slow-server-eviction.md derives the constants. No function here has state.
+// Decides whether a server has much less capacity than its peers. A tenant can make a server late,
+// but only by making it work: each rule therefore pairs a delay with a throughput that is far too
+// low. journal/slow-server-eviction.md derives the constants. No function here has state.
 #pragma once
 
 #include <optional>

@@ -79,8 +79,9 @@ WriteLatency SpeedMeter::measure_write_latency(const Totals& round_start) const 
   // The network probe includes the delays of its one peer, which it leaves only when it is late.
   // The heartbeats reach many peers.
   if (round_trip <= kLateProbeLatency) {
-    round_trip = std::min(round_trip, std::min(round_trip, network_probe_.get_shortest_round_trip()) +
-                                          context_.queue_delay.get_delay());
+    round_trip =
+        std::min(round_trip, std::min(round_trip, network_probe_.get_shortest_round_trip()) +
+                                 context_.queue_delay.get_delay());
   }
   return {.pause_seconds = (totals_.squared_delay_seconds - round_start.squared_delay_seconds) / 2 /
                            to_seconds(totals_.time - round_start.time),

@@ -139,10 +139,9 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     }
   }
   // In a small pool, the peers may lack the capacity for this server's reserved load.
-  const bool can_peers_take_load =
-      is_on_trial(entry) || is_leave_cheap() ||
-      meter_.get_due_units() * (peers.size() + 1) <
- kMaxReservedShare * median.device_capacity() * peers.size();
+  const bool can_peers_take_load = is_on_trial(entry) || is_leave_cheap() ||
+                                   meter_.get_due_units() * (peers.size() + 1) <
+                                       kMaxReservedShare * median.device_capacity() * peers.size();
   const std::optional<Slowness> lateness =
       can_peers_take_load ? latency_.diagnose_latency(report.speed(), median) : std::nullopt;
   if (!slowness) {

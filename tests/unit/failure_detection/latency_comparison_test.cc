@@ -26,7 +26,8 @@ class LatencyComparisonTest : public testing::Test {
 
   void record_rounds(const WriteLatency& latency, int round_count = 8) {
     for (int index = 0; index < round_count; ++index) {
-      comparison.record_round({250ms, latency, peer_latency, cpu_share, is_leave_cheap}, own, peers);
+      comparison.record_round({250ms, latency, peer_latency, cpu_share, is_leave_cheap}, own,
+                              peers);
     }
   }
 
@@ -122,7 +123,8 @@ TEST_F(LatencyComparisonTest, OneLongPauseIsNoSlownessButOneInEverySecondIs) {
   cpu_share = 0;
   own.set_late_time_share(0.5);
   const auto record_pause = [&] {
-    comparison.record_round({600ms, {.pause_seconds = 0.3}, peer_latency, cpu_share, is_leave_cheap}, own, peers);
+    comparison.record_round(
+        {600ms, {.pause_seconds = 0.3}, peer_latency, cpu_share, is_leave_cheap}, own, peers);
     record_rounds({}, 2);
   };
   record_rounds({});
@@ -134,7 +136,8 @@ TEST_F(LatencyComparisonTest, OneLongPauseIsNoSlownessButOneInEverySecondIs) {
 
 TEST_F(LatencyComparisonTest, AHigherLatencyShortensTheConfirmationWhileItLasts) {
   const auto get_confirmation_seconds = [&] {
-    return to_seconds(comparison.diagnose_latency(own, peers).value_or(Slowness{}).confirmation_time);
+    return to_seconds(
+        comparison.diagnose_latency(own, peers).value_or(Slowness{}).confirmation_time);
   };
   cpu_share = 0;
   record_rounds({.device_seconds = 0.064});

@@ -136,19 +136,25 @@ std::optional<Slowness> LatencyComparison::diagnose_latency(const pb::SpeedRepor
   // The greater the harm, the sooner the leave. It gains nothing once the delays have ended.
   const double limit_seconds = compute_limit_seconds();
   const Sample& latest = samples_.back();
+  const Sample& previous = samples_[samples_.size() - std::min<size_t>(2, samples_.size())];
   const double urgency =
       is_leave_cheap_ && latest.unexplained_latency.get_total_seconds() > limit_seconds
           ? mean.get_total_seconds() / limit_seconds
           : 1;
   const bool is_load_independent =
       2 * std::ranges::count(samples_, true, &Sample::is_load_independent) > std::ssize(samples_);
+  // The mean lags behind a growing queue.
+  const double present_seconds = std::max(
+      mean.get_total_seconds(), std::min(latest.unexplained_latency.get_total_seconds(),
+                                         previous.unexplained_latency.get_total_seconds()));
   return Slowness{
       .reason = fmt::format("its {} is too slow: a write takes {:.0f} ms or more, expected {:.0f}",
                             resource, 1000 * mean.get_total_seconds(), 1000 * peer_seconds_),
       .confirmation_time = from_seconds(to_seconds(kConfirmationTime) / urgency),
       .is_device = resource == kDeviceResource,
       .is_network = resource == kNetworkResource,
-      .relative_speed = is_load_independent ? 0 : compute_relative_speed(own, peers)};
+      .relative_speed = is_load_independent ? 0 : compute_relative_speed(own, peers),
+      .tolerable_share = is_load_independent ? 0 : limit_seconds / present_seconds};
 }
 
 bool LatencyComparison::has_recovered() const {

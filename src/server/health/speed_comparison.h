@@ -45,6 +45,8 @@ struct Slowness {
   bool is_network = false;
   /// The server's units per second over its peers'. 0 if it is late with any load.
   double relative_speed = 0;
+  /// The part of its present groups that its write latency allows, if that is evidence too.
+  std::optional<double> tolerable_share;
 };
 
 /// Returns the seconds that the probes of a reserved write have taken.

@@ -149,6 +149,7 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   } else if (lateness) {
     slowness->confirmation_time =
         std::min(slowness->confirmation_time, lateness->confirmation_time);
+    slowness->tolerable_share = lateness->tolerable_share;
   }
   if (!slowness) {
     return is_departing(entry) && is_slow_without_load(median) &&
@@ -169,6 +170,10 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     }
     report.set_slowness(slowness->reason);
     relative_speed_ = slowness->relative_speed;
+    // A degraded device's capacity tells more than the length of its queue.
+    const bool is_capacity_known =
+        slowness->is_device && has_degraded_device(report.speed(), median, peak_capacity_);
+    tolerable_share_ = is_capacity_known ? std::nullopt : slowness->tolerable_share;
     has_high_latency_ = lateness.has_value();
     was_device_slow_ = slowness->is_device;
     was_network_slow_ = slowness->is_network;

@@ -36,6 +36,8 @@ class SpeedMonitor {
   bool has_requested_eviction() const { return relative_speed_.has_value(); }
   /// See `Slowness::relative_speed`, for the latest request for an eviction.
   double get_relative_speed() const { return relative_speed_.value_or(1); }
+  /// See `Slowness::tolerable_share`, for the same request.
+  std::optional<double> get_tolerable_share() const { return tolerable_share_; }
   /// Returns true if the pool has so many machines that it loses less by a leave than by the wait
   /// for a late server.
   bool is_leave_cheap() const;
@@ -65,6 +67,7 @@ class SpeedMonitor {
   /// The latest request for an eviction came with a high latency, which has not recovered since.
   bool has_high_latency_ = false;
   std::optional<double> relative_speed_;
+  std::optional<double> tolerable_share_;
   /// These two are of the `Slowness` of the latest request for an eviction.
   bool was_device_slow_ = false;
   bool was_network_slow_ = false;

@@ -52,11 +52,16 @@ uint32_t ReturnSchedule::choose_fewer_quarters() const {
   if (served_quarters_ == 0 || (served_quarters_ == kAllQuarters && !speed_.is_leave_cheap())) {
     return 0;
   }
+  // After a return, the previous groups are known to fit.
+  if (served_quarters_ < kAllQuarters && has_returned_) {
+    return served_quarters_ - 1;
+  }
+  if (const std::optional<double> share = speed_.get_tolerable_share()) {
+    return std::min<double>(served_quarters_ - 1, *share * served_quarters_);
+  }
   const double speed = speed_.get_relative_speed();
-  // On trial, the throughput understates the speed. After a return, the previous groups are known
-  // to fit.
-  if (served_quarters_ < kAllQuarters &&
-      (has_returned_ || (speed > 0 && !speed_.has_device_collapsed()))) {
+  // On trial, the throughput understates the speed.
+  if (served_quarters_ < kAllQuarters && speed > 0 && !speed_.has_device_collapsed()) {
     return served_quarters_ - 1;
   }
   return speed < kMinServingSpeed

@@ -151,6 +151,22 @@ TEST_F(LatencyComparisonTest, AHigherLatencyShortensTheConfirmationWhileItLasts)
   EXPECT_EQ(get_confirmation_seconds(), 2.5);
 }
 
+TEST_F(LatencyComparisonTest, TheTolerableShareFallsWithTheLatencyOfTwoRoundsInARow) {
+  const auto get_share = [&] {
+    return comparison.diagnose_latency(own, peers).value_or(Slowness{}).tolerable_share.value_or(1);
+  };
+  own.set_late_time_share(0.7);
+  record_rounds({.device_wait_seconds = 0.04});
+  EXPECT_NEAR(get_share(), 0.8, 0.001);
+  record_rounds({.device_wait_seconds = 0.32}, 1);
+  EXPECT_GT(get_share(), 0.6);
+  record_rounds({.device_wait_seconds = 0.32}, 1);
+  EXPECT_NEAR(get_share(), 0.1, 0.001);
+  cpu_share = 0.1;
+  record_rounds({.pause_seconds = 0.04});
+  EXPECT_EQ(get_share(), 0) << "fewer groups shorten no pause";
+}
+
 TEST_F(LatencyComparisonTest, ARecoveryNeedsALatencyWellBelowTheLimit) {
   cpu_share = 0;
   EXPECT_FALSE(is_slow({.device_seconds = 0.03}));

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "placement/voluntary_eviction.h"
-#include "simulation/open_bug.h"
 #include "simulation/single_group_cluster.h"
 #include "simulation/storm_cluster.h"
 
@@ -164,7 +163,7 @@ TEST(RepeatedLeave, EndsWithinTwoMinutesOfTheRecovery) {
     ASSERT_TRUE(cluster.wait_until([&] { return !is_absent(); }, 900s));
     leave_seconds = cluster.get_seconds() - recovery_seconds;
   }
-  expect_unless_open_bug("FAIL-33", leave_seconds, testing::Le(120));
+  EXPECT_LE(leave_seconds, 120);
 }
 
 // A third copy of the returning servers' writes would exceed the pool's capacity.

@@ -88,8 +88,9 @@ void LatencyComparison::record_round(const Round& round, const pb::SpeedReport& 
   const bool has_punctual_loop =
       own.late_time_share() < kPausedTimeShare && round.cpu_share < kBusyCpuShare;
   const bool has_idle_loop = round.cpu_share < kStarvedCpuShare;
-  const bool has_unsaturated_loop = has_punctual_loop || has_idle_loop ||
-                                    (round.is_leave_cheap && round.cpu_share < kSaturatedCpuShare);
+  // A small pool loses less by the pauses of a machine than by its leave.
+  const bool has_unsaturated_loop =
+      has_punctual_loop || (round.is_leave_cheap && round.cpu_share < kSaturatedCpuShare);
   const bool is_service_unexplained =
       has_unsaturated_loop && has_load_below(own.current(), peers.current(), kEqualLoadFactor,
                                              compute_spare_rate(round.peer_latency));

@@ -29,6 +29,9 @@ void ReturnSchedule::update_state() {
                    100 * quarters / kAllQuarters, context_.maps.get_map().epoch());
     }
     failure_count_ += has_returned_ && quarters < served_quarters_ ? 1 : 0;
+    if (has_returned_ && quarters > served_quarters_) {
+      failure_count_ = std::min(failure_count_, 1);  // The previous return has held.
+    }
     has_returned_ = is_slow && quarters > served_quarters_;
     served_quarters_ = quarters;
     change_time_ = context_.loop.now();

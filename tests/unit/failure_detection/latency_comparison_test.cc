@@ -87,13 +87,13 @@ TEST_F(LatencyComparisonTest, AQueueAtThePeersLoadCountsOnlyIfTheTimersAreLateTo
   }
 }
 
-TEST_F(LatencyComparisonTest, InASmallPoolNeitherAQueueNorABusyLoopCounts) {
+TEST_F(LatencyComparisonTest, InASmallPoolNoQueueBusyLoopOrPauseCounts) {
   is_leave_cheap = false;
   set_rates(own, 2500, 2000);
   EXPECT_FALSE(is_slow({.device_wait_seconds = 0.2, .network_seconds = 0.2}));
   EXPECT_FALSE(is_slow({.device_seconds = 0.2}));
-  cpu_share = 0.5;
-  own.set_late_time_share(0.9);
+  cpu_share = 0.1;
+  own.set_late_time_share(0.4);
   EXPECT_FALSE(is_slow({.pause_seconds = 0.1, .device_seconds = 0.2}));
 }
 

@@ -13,5 +13,5 @@ That a [replay](../docs/protocol.md#write-replay) stored the third seed's marker
 ## Fixes to try
 
 - **The backlog:** The owner keeps the disk for a minimum number of requests while both hosts have some. That lengthens the other host's wait.
-- **The leave:** This is the documented back-off, and the data stays on two servers meanwhile. A cap lets a server that is slow only under load return more often.
+- **The leave:** Fixed. The back-off applied to each of the four steps of a return. Once one step has held, the others wait at most 8 s.
 - **The marker:** An accepted loss replaces each lost marker of the group with a tombstone. That turns an `EIO` into zeros, also for sectors that were damaged before the loss, so it needs the marker's origin.

@@ -1,4 +1,4 @@
-# QOS-34: hot blocks wait for one commit after another (open)
+# QOS-34: hot blocks wait for one commit after another
 
 ## Problem
 
@@ -51,6 +51,11 @@ The independent test (model-labelled) counted 67 such reads over NBD and 81 over
 | Reorder the waiting requests into a phase of reads and a phase of writes | Not built. It gives up the arrival order. |
 | Reads return what the server has, and only their replies wait | The same. |
 | Answer a covered read from the write's buffer alone | Rejected. Another host may have replaced a write whose acknowledgement is late, and only a server's answer proves the ownership. |
+
+## The fix: the server leaves
+
+A server now [leaves for its write latency](latency-at-equal-load.md), also with the extra work of a hot stripe, and stays out while its idle probes are as slow. Both `LateServer` tests get over 99%, from 45.4 and 70.6%.
+Reads and writes of one block still run in turn, so a hot block waits for a server below the limit of 32 ms, and for one that its group cannot spare.
 
 ## Partial overlaps
 

@@ -10,5 +10,5 @@
   | without the excuse | 4.75 | 3 | 11 |
 
   It was not adopted. It leaves the tail, and lets a hot server leave, which `SpeedComparison` forbids on purpose.
-- **Not tried:** Averaging the pauses over 3 s. One long pause would then have to be told from several.
-- **Test:** `SlowLeave.FollowsIrregularPausesInTime`, an expected failure.
+- **Fix:** The pauses are part of the [write latency](latency-at-equal-load.md), which is averaged over 2 s. No round counts with more than three times the limit, which tells one long pause from several. A catch-up within the peers' spare rate is no excuse.
+- **Test:** `SlowLeave.FollowsIrregularPausesInTime`; `WriteLatencyLeave.SinglePausesMoveNoGroup`.

@@ -130,8 +130,11 @@ std::optional<Slowness> LatencyComparison::diagnose_latency(const pb::SpeedRepor
       mean.get_total_seconds() <= compute_limit_seconds()) {
     return std::nullopt;
   }
+  // A late loop delays the probe write too, even if the peers' loops are half as late.
+  const bool is_loop_late = own.late_time_share() >= kPausedTimeShare &&
+                            mean.get_service_seconds() > mean.get_queue_seconds();
   const std::string_view resource =
-      mean.pause_seconds > mean.device_seconds + mean.get_queue_seconds()
+      is_loop_late || mean.pause_seconds > mean.get_total_seconds() / 2
           ? kCpuResource
           : name_slow_resource(own, peers, mean.network_seconds > mean.get_total_seconds() / 2);
   // The greater the harm, the sooner the leave. It gains nothing once the delays have ended.

@@ -113,6 +113,14 @@ TEST_F(LatencyComparisonTest, ASlowWriteCountsAtAnyLoadThatThePeersDevicesWouldC
   EXPECT_FALSE(is_slow(latency)) << "no request waits";
 }
 
+TEST_F(LatencyComparisonTest, LateTimersNameTheCpuAlsoBesideBusyPeers) {
+  peers.set_late_time_share(0.35);
+  own.set_late_time_share(0.55);
+  set_rates(own, 2000, 2000);
+  EXPECT_THAT(diagnose({.device_seconds = 0.1, .network_seconds = 0.06}).reason,
+              HasSubstr("its CPU"));
+}
+
 TEST_F(LatencyComparisonTest, NoServerIsSlowBesideLatePeers) {
   cpu_share = 0;
   peer_latency.network_seconds = 0.1;

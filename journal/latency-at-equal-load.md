@@ -49,6 +49,7 @@ With that, and a committer that limits leaves by capacity, seeds 3 and 4 met 99.
 | Servers report their mean latency in new fields (commit "Report a server's mean write latency"). | It needed a second path for 0.3.0. The longer heartbeats also changed the simulator's random stream, and three unrelated tests failed. | Each server averages its peers' probes. No message changes. |
 | A confirmation of 2.5 s for a link at 20%. | Its queue passed the heartbeat timeout first, so it was evicted as broken, and returned every 4 s: 55% of the windows. | The shorter confirmation applies to the capacity rows too. |
 | Pauses count in a small pool. | In ten minutes of random pauses of up to 400 ms, a few in a row evicted a server. | A small pool needs punctual timers, or the row for starvation. |
+| Timers that are late for under a quarter of the time acquit the CPU. | On 34 real machines, four servers left wholly for 13 to 20 s at 43 to 55 ms, and three named their device. The cause was stolen time, with timers late for 10 to 28%. Those runs and 0.3.0's met every window on quiet hosts. | From 5% on, the CPU is named and the share is proportional. This was not rerun on machines. |
 
 The network probe stays with one peer until it takes 100 ms, so beside a slow third it often shows that peer's delay. Below 100 ms, the lower quartile of the heartbeats' delays bounds it.
 

@@ -24,6 +24,9 @@ constexpr double kCongestedLatencyFactor = 1.5;
 constexpr Duration kProbeJitter = 5ms;
 /// Above this, short tasks queue in the event loop although its timers are punctual.
 constexpr double kBusyCpuShare = 0.8;
+/// From this `late_time_share` on, a slow probe write may be the CPU's fault. Virtual machines with
+/// writes of 45 ms had 0.1, and healthy ones 0.001.
+constexpr double kDelayedTimeShare = 0.05;
 
 /// Returns true if the units and requests are under `factor` times the peers', and the data is not
 /// above theirs. Each rate may exceed its bound by `spare_rate`.
@@ -107,12 +110,13 @@ void LatencyComparison::record_round(const Round& round, const pb::SpeedReport& 
     limit_sum(unexplained.pause_seconds, unexplained.device_seconds,
               round.peer_latency.get_service_seconds());
   }
-  samples_.push_back({.duration = round.duration,
-                      .latency = round.latency,
-                      .unexplained_latency = unexplained,
-                      .is_load_independent =
-                          (has_punctual_loop || has_idle_loop) &&
-                          unexplained.get_service_seconds() >= unexplained.get_queue_seconds()});
+  samples_.push_back(
+      {.duration = round.duration,
+       .latency = round.latency,
+       .unexplained_latency = unexplained,
+       .is_load_independent =
+           (has_idle_loop || (has_punctual_loop && own.late_time_share() < kDelayedTimeShare)) &&
+           unexplained.get_service_seconds() >= unexplained.get_queue_seconds()});
   Duration duration{};
   for (const Sample& sample : samples_) {
     duration += sample.duration;
@@ -130,8 +134,8 @@ std::optional<Slowness> LatencyComparison::diagnose_latency(const pb::SpeedRepor
       mean.get_total_seconds() <= compute_limit_seconds()) {
     return std::nullopt;
   }
-  // A late loop delays the probe write too, even if the peers' loops are half as late.
-  const bool is_loop_late = own.late_time_share() >= kPausedTimeShare &&
+  // The pauses of a machine delay the probe write far more than the timers.
+  const bool is_loop_late = own.late_time_share() >= kDelayedTimeShare &&
                             mean.get_service_seconds() > mean.get_queue_seconds();
   const std::string_view resource =
       is_loop_late || mean.pause_seconds > mean.get_total_seconds() / 2

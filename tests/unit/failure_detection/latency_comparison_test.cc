@@ -121,6 +121,17 @@ TEST_F(LatencyComparisonTest, LateTimersNameTheCpuAlsoBesideBusyPeers) {
               HasSubstr("its CPU"));
 }
 
+// The figures are those of a virtual machine that lost time to the hypervisor.
+TEST_F(LatencyComparisonTest, SlightlyLateTimersNameTheCpuAndLeaveAPartOfTheGroups) {
+  cpu_share = 0.5;
+  own.set_late_time_share(0.105);
+  set_rates(peers, 9325, 4093);
+  set_rates(own, 6264, 4239);
+  const Slowness slowness = diagnose({.device_seconds = 0.036, .network_seconds = 0.01});
+  EXPECT_THAT(slowness.reason, HasSubstr("its CPU"));
+  EXPECT_NEAR(slowness.tolerable_share.value_or(0), 0.7, 0.01);
+}
+
 TEST_F(LatencyComparisonTest, NoServerIsSlowBesideLatePeers) {
   cpu_share = 0;
   peer_latency.network_seconds = 0.1;

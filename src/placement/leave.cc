@@ -1,8 +1,11 @@
 #include "placement/leave.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <numeric>
 #include <ranges>
+#include <utility>
 
 #include "placement/machines.h"
 #include "placement/merge.h"
@@ -19,6 +22,8 @@ constexpr double kMachinesPerAbsentMachine = 10;
 /// A server on trial is still busy with the groups that it keeps, so the pool loses little
 /// capacity.
 constexpr double kMachinesPerAbsentShare = 5;
+/// Of the capacity in service. Substitutes spread the load less evenly than home servers do.
+constexpr double kMaxReservedShare = 0.95;
 
 /// Returns true if servers other than `copy`, each up or on leave, hold every write of `group`.
 bool has_second_copy(const pb::ClusterMap& map, const pb::Group& group, ServerId copy) {
@@ -62,6 +67,45 @@ bool can_return_to_group(const pb::ClusterMap& map, const pb::Group& group, Serv
           lacks_home_server(map, group));
 }
 
+/// Returns the quarters that each machine serves by choice, if the servers for which `is_leaving`
+/// holds serve `served_quarters`.
+std::vector<uint32_t> list_machine_quarters(const pb::ClusterMap& map,
+                                            absl::FunctionRef<bool(ServerId)> is_leaving,
+                                            uint32_t served_quarters) {
+  const auto get_quarters = [&](ServerId server) {
+    const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+    const bool is_absent = is_on_leave(entry) || is_out_voluntarily(entry) || is_departing(entry);
+    return is_leaving(server) ? served_quarters
+           : is_absent        ? count_served_quarters(entry)
+                              : kAllQuarters;
+  };
+  std::vector<uint32_t> quarters;
+  for (const std::vector<ServerId>& machine : list_machine_losses(map)) {
+    quarters.push_back(std::ranges::min(machine | std::views::transform(get_quarters)));
+  }
+  return quarters;
+}
+
+/// In machines.
+double compute_absent_share(const std::vector<uint32_t>& machine_quarters) {
+  return static_cast<double>(machine_quarters.size()) -
+         std::accumulate(machine_quarters.begin(), machine_quarters.end(), 0.0) / kAllQuarters;
+}
+
+double compute_absent_machine_limit(size_t machine_count) {
+  return std::max(kMinAbsentMachineLimit,
+                  static_cast<double>(machine_count) / kMachinesPerAbsentMachine);
+}
+
+bool is_within_restart_limit(const pb::ClusterMap& map,
+                             absl::FunctionRef<bool(ServerId)> is_leaving) {
+  const std::vector<uint32_t> quarters = list_machine_quarters(map, is_leaving, 0);
+  const double machine_count = quarters.size();
+  return std::ranges::count(quarters, 0) <= compute_absent_machine_limit(quarters.size()) &&
+         compute_absent_share(quarters) <=
+             std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentShare);
+}
+
 }  // namespace
 
 bool lacks_home_server(const pb::ClusterMap& map, const pb::Group& group) {
@@ -88,32 +132,24 @@ bool is_departing_from(const pb::ClusterMap& map, GroupId index, ServerId server
                                  !is_home_server(map.groups(static_cast<int>(index)), server));
 }
 
-bool is_within_leave_limit(const pb::ClusterMap& map, absl::FunctionRef<bool(ServerId)> is_leaving,
-                           uint32_t served_quarters) {
-  const auto get_quarters = [&](ServerId server) {
-    const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
-    const bool is_absent = is_on_leave(entry) || is_out_voluntarily(entry) || is_departing(entry);
-    return is_leaving(server) ? served_quarters
-           : is_absent        ? count_served_quarters(entry)
-                              : kAllQuarters;
-  };
-  std::vector<uint32_t> machine_quarters;
-  const std::vector<std::vector<ServerId>> machines = list_machines(map);
-  for (const std::vector<ServerId>& machine : machines) {
-    const auto quarters = machine | std::views::transform(get_quarters);
-    if (machines.size() == 1) {
-      std::ranges::copy(quarters, std::back_inserter(machine_quarters));
-    } else {
-      machine_quarters.push_back(std::ranges::min(quarters));
-    }
+bool is_within_slow_leave_limit(const pb::ClusterMap& map, ServerId server,
+                                uint32_t served_quarters, double reserved_load) {
+  const std::vector<uint32_t> quarters = list_machine_quarters(
+      map, [server](ServerId other) { return other == server; }, served_quarters);
+  // Admission leaves the capacity for these.
+  if (compute_absent_share(quarters) <= compute_absent_machine_limit(quarters.size())) {
+    return true;
   }
-  const double machine_count = machine_quarters.size();
-  const double absent_share =
-      machine_count -
-      std::accumulate(machine_quarters.begin(), machine_quarters.end(), 0.0) / kAllQuarters;
-  return std::ranges::count(machine_quarters, 0) <=
-             std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentMachine) &&
-         absent_share <= std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentShare);
+  double serving_share = 0;
+  for (ServerId other = 0; std::cmp_less(other, map.servers_size()); ++other) {
+    serving_share +=
+        (other == server ? served_quarters
+                         : count_served_quarters(map.servers(static_cast<int>(other)))) /
+        double{kAllQuarters};
+  }
+  // Slowness is relative to the median server, and only servers in full service are substitutes.
+  return 2 * std::ranges::count(quarters, kAllQuarters) > std::ssize(quarters) &&
+         reserved_load <= kMaxReservedShare * serving_share;
 }
 
 Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
@@ -135,7 +171,7 @@ Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
     return make_error(ErrorCode::kConflict, "without server '{}', {}", name,
                       stopped.error().message);
   }
-  if (!is_within_leave_limit(map, is_leaving)) {
+  if (!is_within_restart_limit(map, is_leaving)) {
     return make_error(ErrorCode::kConflict,
                       "with server '{}', over two machines and over a tenth would be out by choice",
                       name);

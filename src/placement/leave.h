@@ -5,8 +5,6 @@
 // journal/planned-restarts.md and journal/slow-server-leaves.md.
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include <span>
 
 #include "placement/cluster_map.h"
@@ -55,15 +53,16 @@ inline bool is_copy_deferred(const pb::Group& group, const pb::Member& member) {
          !is_full_copy(member) && !is_home_server(group, member.server());
 }
 
-/// Returns true if the pool can afford that the servers for which `is_leaving` holds serve
-/// `served_quarters` of their groups. At most a tenth of the machines may then be out by choice,
-/// and a fifth with the shares that servers on trial have left. Two machines always may. In a pool
-/// on one machine, each server counts as a machine.
-bool is_within_leave_limit(const pb::ClusterMap& map, absl::FunctionRef<bool(ServerId)> is_leaving,
-                           uint32_t served_quarters = 0);
+/// Returns true if the pool can afford that the slow `server` serves `served_quarters` of its
+/// groups: most machines still serve all of theirs, and the shares in service can carry
+/// `reserved_load`, which is in units of one server's capacity. The shares of two machines, or a
+/// tenth, may always be out. In a pool on one machine, each server counts as a machine.
+bool is_within_slow_leave_limit(const pb::ClusterMap& map, ServerId server,
+                                uint32_t served_quarters, double reserved_load);
 /// Fails unless the pool can spare `server`, which is up, beside `unavailable_servers`: each of its
-/// groups keeps a complete copy and a second server, and `is_within_leave_limit` holds. Also fails
-/// until the upgrade is finalized.
+/// groups keeps a complete copy and a second server, and at most two machines or a tenth are out by
+/// choice, or a fifth with the shares that servers on trial have left. Also fails until the upgrade
+/// is finalized.
 Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
                                std::span<const ServerId> unavailable_servers);
 /// Returns true if `group` keeps a complete copy and its machines without the slow member `server`,

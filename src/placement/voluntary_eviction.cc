@@ -110,14 +110,14 @@ bool can_depart(const pb::ClusterMap& map, ServerId server, std::span<const Serv
 }
 
 uint32_t count_required_quarters(const pb::ClusterMap& map, ServerId server,
-                                 std::span<const ServerSpace> spaces) {
+                                 std::span<const ServerSpace> spaces, double reserved_load) {
   if (!is_upgrade_finalized(map) || !has_room(map, server, spaces) ||
       !has_two_other_machines(map, server)) {
     return kAllQuarters;
   }
-  const auto is_leaving = [server](ServerId other) { return other == server; };
   uint32_t quarters = 0;
-  while (quarters < kAllQuarters && !is_within_leave_limit(map, is_leaving, quarters)) {
+  while (quarters < kAllQuarters &&
+         !is_within_slow_leave_limit(map, server, quarters, reserved_load)) {
     ++quarters;
   }
   return quarters;

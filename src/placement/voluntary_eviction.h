@@ -34,8 +34,9 @@ bool can_evict_voluntarily(const pb::ClusterMap& map, ServerId server,
 /// Returns true if the pool can afford that `server` starts or continues its departure.
 bool can_depart(const pb::ClusterMap& map, ServerId server, std::span<const ServerSpace> spaces);
 /// Returns the fewest quarters of its groups that `server` must serve during a leave, which other
-/// machines may be on too. `kAllQuarters` means that the pool cannot afford one.
+/// machines may be on too. `kAllQuarters` means that the pool cannot afford one. `reserved_load` is
+/// as in `is_within_slow_leave_limit`.
 uint32_t count_required_quarters(const pb::ClusterMap& map, ServerId server,
-                                 std::span<const ServerSpace> spaces);
+                                 std::span<const ServerSpace> spaces, double reserved_load);
 
 }  // namespace flowdisk

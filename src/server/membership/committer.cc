@@ -85,8 +85,26 @@ PoolReports Committer::collect_reports() {
   reports.are_promotions_due = promotion_time_ && now - *promotion_time_ >= kPromotionDelay;
   if (!reports.local_reports.empty()) {
     reports.spaces = monitor_.list_spaces();
+    reports.reserved_load = estimate_reserved_load();
   }
   return reports;
+}
+
+double Committer::estimate_reserved_load() const {
+  std::vector<double> capacities{context_.device.get_statistics().device_capacity_units};
+  double reserved_units = get_reserved_units(context_.device.get_load());
+  for (const ServerId server : monitor_.list_up_neighbors()) {
+    if (const pb::PeerHeartbeatReply& reply = monitor_.get_peer(server).reply;
+        reply.has_reserved_units()) {
+      capacities.push_back(reply.capacity_units());
+      reserved_units += reply.reserved_units();
+    }
+  }
+  std::ranges::sort(capacities);
+  const double up_count =
+      std::ranges::count_if(context_.maps.get_map().servers(), &pb::ServerEntry::is_up);
+  return up_count * reserved_units / static_cast<double>(capacities.size()) /
+         std::max(1.0, capacities[capacities.size() / 2]);
 }
 
 void Committer::add_reports_of_previous_release(std::vector<pb::MembershipReport>& reports) const {
@@ -117,6 +135,7 @@ std::optional<pb::ClusterMap> Committer::compute_next_map() {
     return std::nullopt;
   }
   reports.spaces = monitor_.list_spaces();
+  reports.reserved_load = estimate_reserved_load();
   MembershipChange change = plan_membership(map, monitor_.get_neighborhood(), reports);
   if (change.is_empty() && !is_refresh_due()) {
     return std::nullopt;

@@ -3,12 +3,17 @@
 
 #include <optional>
 
+#include "protocol/frame.h"
 #include "server/membership/leave_clock.h"
 #include "server/membership/membership_planner.h"
 #include "server/membership/report_exchange.h"
 #include "server/membership/report_relay.h"
 
 namespace flowdisk {
+
+inline double get_reserved_units(const ServerLoad& load) {
+  return load.reserved_permille / 1000.0 * load.capacity_units;
+}
 
 class Committer {
  public:
@@ -28,6 +33,8 @@ class Committer {
  private:
   void review();
   PoolReports collect_reports();
+  /// Extrapolates `PoolReports::reserved_load` from this server and its neighbors.
+  double estimate_reserved_load() const;
   /// Returns true if the map's positions and leave times must be updated, even without a change.
   bool is_refresh_due() const;
   /// Release 0.2.1 commits its own changes, but leaves its eviction to its peers.

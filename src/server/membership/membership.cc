@@ -67,6 +67,10 @@ void Membership::review() {
   pb::PeerHeartbeatReply& own_report = monitor_.get_own_report();
   own_report.set_can_commit(committer_.reaches_etcd() && own_report.slowness().empty() &&
                             !is_departing(context_.maps.get_own_entry()));
+  own_report.clear_reserved_units();
+  if (std::ranges::any_of(context_.maps.get_map().servers(), is_on_leave)) {
+    own_report.set_reserved_units(get_reserved_units(context_.device.get_load()));
+  }
   if (tree_.update_parent()) {
     relay_.resend_reports();
   }

@@ -12,9 +12,6 @@
 namespace flowdisk {
 namespace {
 
-/// Two servers that are about equally slow do not displace each other in turn.
-constexpr double kExchangeLoadFactor = 1.5;
-
 /// Returns true if `is_served` holds for every group after `evictions`.
 template <typename Predicate>
 bool leaves_all_groups(const PoolEvidence& evidence, const std::vector<Eviction>& evictions,
@@ -120,62 +117,24 @@ Departure plan_return(const pb::ClusterMap& map, ServerId server, uint32_t quart
              : Departure{server, ""};
 }
 
-/// At the limit of the leaves, a server on trial takes back a quarter for `server`, if it then has
-/// much more speed for each of its groups.
-MembershipChange plan_exchange(const PoolEvidence& evidence, ServerId server,
-                               const std::string& reason, uint32_t timeout_ms,
-                               std::span<const ServerSpace> spaces) {
-  const pb::ClusterMap& map = evidence.get_map();
-  const auto get_quarters = [&](ServerId other) {
-    return count_served_quarters(map.servers(static_cast<int>(other)));
-  };
-  std::optional<ServerId> fastest;
-  double min_speed =
-      kExchangeLoadFactor * evidence.get_report(server).relative_speed() / get_quarters(server);
-  for (ServerId other = 0; other < evidence.get_server_count(); ++other) {
-    const pb::MembershipReport& report = evidence.get_report(other);
-    const double speed = report.relative_speed() / (get_quarters(other) + 1);
-    if (is_on_trial(map.servers(static_cast<int>(other))) && report.slowness().empty() &&
-        speed > min_speed) {
-      fastest = other;
-      min_speed = speed;
-    }
-  }
-  if (!fastest) {
-    return {};
-  }
-  const Departure step = plan_return(map, *fastest, get_quarters(*fastest) + 1);
-  const uint32_t quarters =
-      count_required_quarters(change_membership(map, {.departures = {step}}), server, spaces);
-  return quarters < get_quarters(server)
-             ? MembershipChange{.departures = {step, {server, reason, timeout_ms, quarters}}}
-             : MembershipChange{};
-}
-
-/// Returns the next step of `server`, which is slow for `reason`. A leave comes first. Without one,
-/// only one machine is out, and every group has two complete copies before the eviction.
-MembershipChange plan_slow_step(const PoolEvidence& evidence, ServerId server,
-                                const std::string& reason, std::span<const ServerSpace> spaces) {
-  const pb::ClusterMap& map = evidence.get_map();
+/// Returns the next step of the server of `report`, which is slow for `reason`. A leave comes
+/// first. Without one, only one machine is out, and every group has two complete copies before the
+/// eviction.
+MembershipChange plan_departure(const pb::ClusterMap& map, const pb::MembershipReport& report,
+                                ServerId server, const std::string& reason,
+                                const PoolReports& reports) {
   const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
-  const pb::MembershipReport& report = evidence.get_report(server);
+  const std::span<const ServerSpace> spaces = reports.spaces;
   // A device that collapses during a trial shortens the leave.
   const uint32_t timeout_ms =
       is_departing(entry) && (!is_on_trial(entry) || report.slowness().empty())
           ? entry.leave_timeout_ms()
           : report.leave_timeout_ms();
-  const uint32_t required_quarters = count_required_quarters(map, server, spaces);
+  const uint32_t required_quarters =
+      count_required_quarters(map, server, spaces, reports.reserved_load);
   const bool allows_leave = required_quarters < kAllQuarters;
   const uint32_t served_quarters = count_served_quarters(entry);
-  const bool has_leave_time = entry.leave_time_ms() < timeout_ms;
-  if (has_leave_time && required_quarters >= served_quarters &&
-      get_requested_quarters(entry, report) < served_quarters) {
-    if (MembershipChange exchange = plan_exchange(evidence, server, reason, timeout_ms, spaces);
-        !exchange.is_empty()) {
-      return exchange;
-    }
-  }
-  if (allows_leave && has_leave_time) {
+  if (allows_leave && entry.leave_time_ms() < timeout_ms) {
     const uint32_t quarters = std::max(required_quarters, get_requested_quarters(entry, report));
     if (quarters == 0 && can_leave_all_groups(map, server)) {
       return {.evictions = {{server, reason, /*is_voluntary=*/true, timeout_ms}}};
@@ -194,43 +153,47 @@ MembershipChange plan_slow_step(const PoolEvidence& evidence, ServerId server,
              : MembershipChange{.departures = {{server, should_depart ? reason : ""}}};
 }
 
-/// Evicts one slow server, or starts or ends its departure.
-std::optional<MembershipChange> plan_slow_server(const PoolEvidence& evidence,
-                                                 std::span<const ServerSpace> spaces) {
-  const pb::ClusterMap& map = evidence.get_map();
+/// Evicts `server` if it is slow, or starts, changes or ends its departure.
+MembershipChange plan_slow_step(const pb::ClusterMap& map, const pb::MembershipReport& report,
+                                ServerId server, bool allows_departure,
+                                const PoolReports& reports) {
+  const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+  if (is_departing(entry) && report.ends_departure()) {
+    return {.departures = {{server, ""}}};
+  }
+  if (is_departing(entry) && is_on_leave(entry) &&
+      get_requested_quarters(entry, report) > count_served_quarters(entry)) {
+    return {.departures = {plan_return(map, server, get_requested_quarters(entry, report))}};
+  }
+  // A departing server has less load, and may no longer look slow.
+  const std::string& reason =
+      is_departing(entry) && report.slowness().empty() ? entry.down_reason() : report.slowness();
+  return reason.empty() || !allows_departure ? MembershipChange{}
+                                             : plan_departure(map, report, server, reason, reports);
+}
+
+/// Returns the steps of all slow servers as one change, so that none becomes another's substitute.
+/// Each is planned on the map that the earlier ones produce.
+MembershipChange plan_slow_servers(const PoolEvidence& evidence, const PoolReports& reports) {
   // A silent or faulty server may be about to fail, and take other copies with it.
   bool are_all_healthy = std::ranges::none_of(
       evidence.get_links(), [&](const auto& link) { return evidence.is_up(link.reporter); });
   for (ServerId server = 0; server < evidence.get_server_count(); ++server) {
     are_all_healthy &= !evidence.get_report(server).has_device_fault();
   }
-  std::optional<MembershipChange> departure;
+  MembershipChange change;
+  std::optional<pb::ClusterMap> next;
   for (ServerId server = 0; server < evidence.get_server_count(); ++server) {
-    const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
-    const pb::MembershipReport& report = evidence.get_report(server);
-    if (is_departing(entry) && report.ends_departure()) {
-      return MembershipChange{.departures = {{server, ""}}};
-    }
-    if (is_departing(entry) && is_on_leave(entry) &&
-        get_requested_quarters(entry, report) > count_served_quarters(entry)) {
-      return MembershipChange{
-          .departures = {plan_return(map, server, get_requested_quarters(entry, report))}};
-    }
-    // A departing server has less load, and may no longer look slow.
-    const std::string& reason =
-        is_departing(entry) && report.slowness().empty() ? entry.down_reason() : report.slowness();
-    if (reason.empty() || !are_all_healthy) {
-      continue;
-    }
-    MembershipChange step = plan_slow_step(evidence, server, reason, spaces);
-    if (!step.evictions.empty()) {
-      return step;
-    }
-    if (!departure && !step.is_empty()) {
-      departure = std::move(step);
+    const MembershipChange step =
+        plan_slow_step(next ? *next : evidence.get_map(), evidence.get_report(server), server,
+                       are_all_healthy, reports);
+    if (!step.is_empty()) {
+      std::ranges::copy(step.evictions, std::back_inserter(change.evictions));
+      std::ranges::copy(step.departures, std::back_inserter(change.departures));
+      next = change_membership(evidence.get_map(), change);
     }
   }
-  return departure;
+  return change;
 }
 
 /// A promotion changes what the group's other members must copy, so each group gets one at most.
@@ -309,7 +272,7 @@ MembershipChange plan_servers(const PoolEvidence& evidence, const PoolReports& r
       return std::move(*resolution);
     }
   }
-  return plan_slow_server(evidence, reports.spaces).value_or(MembershipChange{});
+  return plan_slow_servers(evidence, reports);
 }
 
 }  // namespace

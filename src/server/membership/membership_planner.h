@@ -21,6 +21,8 @@ struct PoolReports {
   bool are_promotions_due = true;
   /// Indexed by server. Needed only while a server reports its slowness or departs.
   std::vector<ServerSpace> spaces;
+  /// See `is_within_slow_leave_limit`. Needed when `spaces` is.
+  double reserved_load = 0;
 };
 
 /// `neighborhood` is that of `map`.

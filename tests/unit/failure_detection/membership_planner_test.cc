@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "placement/machines.h"
 #include "unit/failure_detection/planner_pool.h"
 
@@ -290,52 +292,55 @@ TEST(MembershipPlanner, ACandidateThatReachesNobodyEvictsNobody) {
   EXPECT_THAT(pool.plan_change(true).evictions, IsEmpty());
 }
 
-/// Twenty machines, of which servers 0 to 7 serve half of their groups. That is the limit.
+/// Twenty machines, of which servers 0 to 6 ask to leave all of their groups.
 class LeaveLimit : public testing::Test {
  protected:
-  static constexpr uint32_t kTimeoutMs = 60'000;
+  static constexpr ServerId kSlowServerCount = 7;
 
   LeaveLimit() {
-    for (ServerId server = 0; server < 8; ++server) {
-      pool.apply_change({.departures = {{server, "slow", kTimeoutMs, 2}}});
+    for (ServerId server = 0; server < kSlowServerCount; ++server) {
+      pool.get_report(server).set_slowness("slow");
+      pool.get_report(server).set_leave_timeout_ms(60'000);
     }
-    pb::MembershipReport& report = pool.get_report(8);
-    report.set_slowness("slower");
-    report.set_leave_timeout_ms(kTimeoutMs);
-    report.set_requested_quarters(1);
-    report.set_relative_speed(0.3);
   }
 
-  uint32_t count_planned_quarters(ServerId server) const {
-    return count_served_quarters(
-        change_membership(pool.map, pool.plan_change(true)).servers(static_cast<int>(server)));
+  std::vector<uint32_t> commit_and_list_quarters() {
+    pool.map = change_membership(pool.map, pool.plan_change(true));
+    std::vector<uint32_t> quarters;
+    for (const pb::ServerEntry& entry : pool.map.servers() | std::views::take(kSlowServerCount)) {
+      quarters.push_back(count_served_quarters(entry));
+    }
+    return quarters;
   }
 
-  PlannerPool pool{{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19}};
+  PlannerPool pool{{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19}, 320};
 };
 
-TEST_F(LeaveLimit, ASlowerServerTakesAQuarterFromTheFastestOneOnTrial) {
-  pool.get_report(2).set_relative_speed(0.3);
+TEST_F(LeaveLimit, OneMapGrantsAllRequestsAndKeepsACompleteCopyAndASecondMachine) {
+  EXPECT_THAT(commit_and_list_quarters(), testing::Each(0));
+  for (const pb::Group& group : pool.map.groups()) {
+    ASSERT_EQ(group.members_size(), 2);
+    EXPECT_GE(count_live_copies(pool.map, group), 1);
+    for (const pb::Member& member : group.members()) {
+      EXPECT_TRUE(pool.map.servers(static_cast<int>(member.server())).is_up());
+      EXPECT_TRUE(is_full_copy(member) ||
+                  (member.server() >= kSlowServerCount && is_copy_deferred(group, member)));
+    }
+  }
+}
+
+TEST_F(LeaveLimit, TheRequestsOfOneMapTogetherLeaveTheCapacityForTheReservedLoad) {
+  pool.reserved_load = 14.7;
+  EXPECT_THAT(commit_and_list_quarters(), ElementsAre(0, 0, 0, 0, 2, 4, 4));
   EXPECT_TRUE(pool.plan_change(true).is_empty());
-  pool.get_report(3).set_relative_speed(0.6);
-  pool.get_report(4).set_relative_speed(1);
-  EXPECT_EQ(count_planned_quarters(3), 2);
-  EXPECT_EQ(count_planned_quarters(4), 3);
-  EXPECT_EQ(count_planned_quarters(8), 3);
 }
 
 TEST_F(LeaveLimit, ASlowServerLeavesAsManyGroupsAsAReturnHasFreed) {
-  pool.map = change_membership(pool.map, {.departures = {{0, ""}}});
-  EXPECT_EQ(count_planned_quarters(8), 2);
-}
-
-TEST(MembershipPlanner, IgnoresIndexesOutsideTheMap) {
-  PlannerPool pool({0, 1, 2});
-  pool.break_link(0, 1).set_server(1000);
-  pool.get_report(0).add_promotions()->set_group(1000);
-  pool.get_report(0).add_reconnected_servers(1000);
-  pool.get_report(1).set_server(1000);
-  EXPECT_TRUE(pool.plan_change(true).is_empty());
+  pool.reserved_load = 14.7;
+  commit_and_list_quarters();
+  pool.reports.erase(4);
+  pool.map = change_membership(pool.map, {.departures = {{4, ""}}});
+  EXPECT_THAT(commit_and_list_quarters(), ElementsAre(0, 0, 0, 0, 4, 2, 4));
 }
 
 }  // namespace

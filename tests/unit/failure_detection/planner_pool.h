@@ -63,7 +63,7 @@ class PlannerPool {
   /// Those of `remote_servers` have come through etcd.
   MembershipChange plan_change(bool is_settled,
                                const std::vector<ServerId>& remote_servers = {}) const {
-    PoolReports input;
+    PoolReports input{.reserved_load = reserved_load};
     input.spaces.assign(map.servers_size(), {.capacity_bytes = kGiB});
     if (is_settled) {
       input.remote_reports.emplace();
@@ -86,6 +86,7 @@ class PlannerPool {
 
   pb::ClusterMap map;
   std::map<ServerId, pb::MembershipReport> reports;
+  double reserved_load = 0;
 };
 
 template <typename Elements>

@@ -95,17 +95,34 @@ TEST_F(Leaves, AtMostTwoMachinesOrATenthAreOut) {
   }
 }
 
-TEST_F(Leaves, ServersOnTrialMayLeaveAFifthOfTheMemberships) {
-  create_pool("abcdefghijklmnopqrstuvwxyz0123");
-  const auto is_within_limit = [&](uint32_t quarters) {
-    return is_within_leave_limit(map, [](ServerId server) { return server == 29; }, quarters);
-  };
-  for (ServerId server = 0; server < 11; ++server) {
-    EXPECT_EQ(is_within_limit(0), server <= 10) << server;
+TEST_F(Leaves, ARestartCountsTheSharesOfServersOnTrialUpToAFifth) {
+  create_pool("abcdefghijklmnopqrstuvwxyz0123", 1);
+  for (ServerId server = 2; server < 13; ++server) {
+    EXPECT_EQ(get_refusal(29), "") << server;
     map = change_membership(map, {.departures = {{server, "slow", kTimeoutMs, 2}}});
   }
-  EXPECT_TRUE(is_within_limit(2));
-  EXPECT_FALSE(is_within_limit(1));
+  EXPECT_THAT(get_refusal(29), HasSubstr("out by choice"));
+}
+
+TEST_F(Leaves, SlowServersLeaveWhileTheOthersCarryTheReservedLoadAndAreTheMajority) {
+  for (const auto& [reserved_load, limit] :
+       {std::pair(0.0, 14), std::pair(18.9, 10), std::pair(24.6, 4), std::pair(30.0, 3)}) {
+    create_pool("abcdefghijklmnopqrstuvwxyz0123");
+    ServerId server = 0;
+    for (; is_within_slow_leave_limit(map, server, 0, reserved_load); ++server) {
+      map = change_membership(map, {.departures = {{server, "slow", kTimeoutMs, 0}}});
+    }
+    EXPECT_EQ(server, limit) << reserved_load;
+  }
+}
+
+TEST_F(Leaves, AFailedServerCarriesNoReservedLoad) {
+  create_pool("abcdefghij");
+  map = change_membership(map, {.departures = {{0, "slow", kTimeoutMs}, {1, "slow", kTimeoutMs}}});
+  EXPECT_TRUE(is_within_slow_leave_limit(map, 2, 0, 6.1));
+  map = evict_servers(map, std::array{Eviction{9}});
+  EXPECT_FALSE(is_within_slow_leave_limit(map, 2, 1, 6.1));
+  EXPECT_TRUE(is_within_slow_leave_limit(map, 2, 2, 6.1));
 }
 
 TEST_F(Leaves, RequireAFinalizedUpgrade) {

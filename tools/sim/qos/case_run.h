@@ -37,6 +37,9 @@ struct GroupResult {
   double median_latency = 0;
   double p99_latency = 0;
   std::vector<TimelinePoint> timeline;
+  /// The `reservation_unmet` events by their cause. It has the suffix "/special" if the event
+  /// names a server that has had the special model.
+  std::map<std::string, int> event_counts;
 };
 
 /// Rates are device units per second in the storm.

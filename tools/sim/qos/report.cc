@@ -60,6 +60,9 @@ std::string format_groups(const CaseResult& result) {
         name, group.reservation, format_met_share(group.window_count, group.missed_count),
         format_percent(group.lowest_ratio), group.device_units, group.min_device_units,
         group.max_device_units, 1000 * group.median_latency, 1000 * group.p99_latency);
+    for (const auto& [cause, count] : group.event_counts) {
+      text += fmt::format("  {}: {} events with the cause {}\n", name, count, cause);
+    }
   }
   if (result.planned_capacity > 0) {
     text += fmt::format("  admission counts on {:.0f} IOPS\n", result.planned_capacity);

@@ -290,10 +290,12 @@ Diagnosis CauseAnalyzer::diagnose_failover(Time now) const {
   const std::optional<ServerId> slow_server = membership_.get_slow_server();
   if (slow_server && !is_recent(membership_.get_failure_time()) &&
       last_unresponsive_time_ < sample_time_) {
-    // Another server may be the slowest by now.
+    // Another server may be the slowest by now. In a large pool, some server is always on leave,
+    // which must not hide this host's own delays.
     if (Diagnosis diagnosis = periods_.empty() ? Diagnosis{} : diagnose_periods();
         diagnosis.cause == pb::CAUSE_SLOW_SERVER || diagnosis.cause == pb::CAUSE_SERVER_CPU ||
-        diagnosis.cause == pb::CAUSE_SERVER_NETWORK) {
+        diagnosis.cause == pb::CAUSE_SERVER_NETWORK || diagnosis.cause == pb::CAUSE_HOST_STALLED ||
+        diagnosis.cause == pb::CAUSE_HOST_NETWORK) {
       return diagnosis;
     }
     if (is_recent(membership_.get_leave_time())) {

@@ -59,6 +59,25 @@ bool has_absent_server_returned(const pb::Group& group) {
   return member != nullptr && is_full_copy(*member);
 }
 
+/// Returns the only complete member of `group` if it is on leave and serves no group by choice.
+std::optional<ServerId> find_retained_server(const pb::ClusterMap& map, const pb::Group& group) {
+  const auto copy = std::ranges::find(group.members(), pb::Member::COMPLETE, &pb::Member::state);
+  if (!group.has_absent_server() || std::ranges::count_if(group.members(), is_full_copy) != 1 ||
+      copy == group.members().end()) {
+    return std::nullopt;
+  }
+  const pb::ServerEntry& entry = map.servers(static_cast<int>(copy->server()));
+  return is_departing(entry) && is_on_leave(entry) && count_served_quarters(entry) == 0
+             ? std::optional(copy->server())
+             : std::nullopt;
+}
+
+/// For a member of `group`. See `plan_takeovers`.
+bool is_taking_over(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
+  return group.absent_server() == server && is_home_server(group, server) &&
+         find_retained_server(map, group).value_or(server) != server;
+}
+
 /// A slow substitute departs from all its groups, and has none to return to.
 bool can_return_to_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
   const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
@@ -184,7 +203,7 @@ bool can_leave_group(const pb::ClusterMap& map, const pb::Group& group, ServerId
     return member.server() != server && member.state() == pb::Member::COMPLETE &&
            map.servers(static_cast<int>(member.server())).is_up();
   });
-  return copy != group.members().end() &&
+  return copy != group.members().end() && !is_taking_over(map, group, server) &&
          (count_live_copies(map, group) >= 2 ||
           ((is_home_server(group, server) || group.has_absent_server()) &&
            has_second_copy(map, group, copy->server()))) &&
@@ -196,6 +215,35 @@ bool can_leave_all_groups(const pb::ClusterMap& map, ServerId server) {
     return find_member(group, server) == nullptr ? !is_needed_by_group(map, group, server)
                                                  : can_leave_group(map, group, server);
   });
+}
+
+std::vector<GroupId> plan_takeovers(const pb::ClusterMap& map,
+                                    absl::FunctionRef<bool(ServerId)> is_late) {
+  // As after the takeovers that are in progress.
+  std::vector<int> group_counts(map.servers_size());
+  for (const pb::Group& group : map.groups()) {
+    const bool has_takeover = find_member(group, group.absent_server()) != nullptr &&
+                              is_taking_over(map, group, group.absent_server());
+    for (const pb::Member& member : group.members()) {
+      group_counts[member.server()] += has_takeover && is_full_copy(member) ? 0 : 1;
+    }
+  }
+  std::vector<GroupId> takeovers;
+  for (GroupId index = 0; std::cmp_less(index, map.groups_size()); ++index) {
+    const pb::Group& group = map.groups(static_cast<int>(index));
+    const std::optional<ServerId> retained = find_retained_server(map, group);
+    const ServerId absent = group.absent_server();
+    const pb::ServerEntry& entry = map.servers(static_cast<int>(absent));
+    if (retained && is_late(*retained) && !is_late(absent) &&
+        group_counts[absent] + 1 < group_counts[*retained] && is_departing(entry) &&
+        is_home_server(group, absent) && find_member(group, absent) == nullptr &&
+        !entry.is_short_of_space() && !is_partitioned_from_group(map, group, absent)) {
+      takeovers.push_back(index);
+      ++group_counts[absent];
+      --group_counts[*retained];
+    }
+  }
+  return takeovers;
 }
 
 void start_planned_restart(pb::ClusterMap& next, const PlannedRestart& restart) {
@@ -220,8 +268,9 @@ void end_expired_leaves(pb::ClusterMap& next) {
 }
 
 void remove_members_on_leave(const pb::ClusterMap& map, GroupId index, pb::Group& group) {
-  for (int member_index = group.members_size() - 1; member_index >= 0; --member_index) {
-    const ServerId server = group.members(member_index).server();
+  // In the order of their joins, so that the server that has taken the group over stays.
+  for (const auto members = group.members(); const pb::Member& member : members) {
+    const ServerId server = member.server();
     const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
     if (is_on_leave(entry) && (!entry.is_up() || (is_departing_from(map, index, server) &&
                                                   can_leave_group(map, group, server)))) {

@@ -5,7 +5,10 @@
 // journal/planned-restarts.md and journal/slow-server-leaves.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
+#include <vector>
 
 #include "placement/cluster_map.h"
 
@@ -66,9 +69,16 @@ bool is_within_slow_leave_limit(const pb::ClusterMap& map, ServerId server,
 Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
                                std::span<const ServerId> unavailable_servers);
 /// Returns true if `group` keeps a complete copy and its machines without the slow member `server`,
-/// and no rebuild depends on that member.
+/// and neither a rebuild nor a takeover depends on that member.
 bool can_leave_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server);
 bool can_leave_all_groups(const pb::ClusterMap& map, ServerId server);
+
+/// A slow server that has left all the groups that it can still serves those whose other home
+/// server left first, with all of their reads. In a *takeover*, that other server catches up, and
+/// stays instead. Returns the groups that even out these counts, from servers for which `is_late`
+/// holds to departing ones for which it does not.
+std::vector<GroupId> plan_takeovers(const pb::ClusterMap& map,
+                                    absl::FunctionRef<bool(ServerId)> is_late);
 
 /// These two edit the next map, before `reconcile_groups`.
 void start_planned_restart(pb::ClusterMap& next, const PlannedRestart& restart);

@@ -196,6 +196,10 @@ pb::ClusterMap change_membership(const pb::ClusterMap& map, const MembershipChan
   for (const Eviction& eviction : change.evictions) {
     apply_eviction(*next.mutable_servers(eviction.server), eviction);
   }
+  for (const GroupId index : change.takeovers) {
+    pb::Group& group = *next.mutable_groups(static_cast<int>(index));
+    add_backfilling_members(next, group, {group.absent_server()});
+  }
   for (const LeaveTime& time : change.leave_times) {
     next.mutable_servers(time.server)->set_leave_time_ms(time.time_ms);
   }

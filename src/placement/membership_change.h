@@ -69,6 +69,8 @@ struct MembershipChange {
   /// Each is replaced in the groups that have another full copy.
   std::vector<Eviction> evictions;
   std::vector<Departure> departures;
+  /// See `plan_takeovers`.
+  std::vector<GroupId> takeovers;
   /// Each passes `check_planned_restart`.
   std::vector<PlannedRestart> planned_restarts;
   /// These servers have failed, so their rebuild starts.
@@ -81,8 +83,8 @@ struct MembershipChange {
 
   bool is_empty() const {
     return promotions.empty() && joins.empty() && evictions.empty() && departures.empty() &&
-           planned_restarts.empty() && ended_leaves.empty() && leave_times.empty() &&
-           reconnections.empty() && stable_servers.empty();
+           takeovers.empty() && planned_restarts.empty() && ended_leaves.empty() &&
+           leave_times.empty() && reconnections.empty() && stable_servers.empty();
   }
 };
 

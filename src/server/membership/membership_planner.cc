@@ -193,6 +193,12 @@ MembershipChange plan_slow_servers(const PoolEvidence& evidence, const PoolRepor
       next = change_membership(evidence.get_map(), change);
     }
   }
+  if (change.is_empty() && are_all_healthy &&
+      std::ranges::any_of(evidence.get_map().servers(), is_departing)) {
+    change.takeovers = plan_takeovers(evidence.get_map(), [&](ServerId server) {
+      return !evidence.get_report(server).slowness().empty();
+    });
+  }
   return change;
 }
 

@@ -49,8 +49,10 @@ bool has_room(const pb::ClusterMap& map, ServerId server, std::span<const Server
     }
   }
   return others.size() >= 2 && std::ranges::all_of(others, [&](const ServerSpace& space) {
-           return space.needed_bytes + added_bytes / others.size() <
-                  (has_departed ? 1 : kMaxUsedShare) * space.capacity_bytes;
+           // A server that has just joined has yet to report its space.
+           return (has_departed && space.capacity_bytes == 0) ||
+                  space.needed_bytes + added_bytes / others.size() <
+                      (has_departed ? 1 : kMaxUsedShare) * space.capacity_bytes;
          });
 }
 
@@ -115,8 +117,11 @@ uint32_t count_required_quarters(const pb::ClusterMap& map, ServerId server,
       !has_two_other_machines(map, server)) {
     return kAllQuarters;
   }
+  // A return to a server that is still slow would cost more than a rise of the load does.
+  const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+  const uint32_t max_quarters = is_on_leave(entry) ? count_served_quarters(entry) : kAllQuarters;
   uint32_t quarters = 0;
-  while (quarters < kAllQuarters &&
+  while (quarters < max_quarters &&
          !is_within_slow_leave_limit(map, server, quarters, reserved_load)) {
     ++quarters;
   }

@@ -335,6 +335,20 @@ TEST_F(LeaveLimit, TheRequestsOfOneMapTogetherLeaveTheCapacityForTheReservedLoad
   EXPECT_TRUE(pool.plan_change(true).is_empty());
 }
 
+TEST_F(LeaveLimit, ARiseOfTheLoadEndsNoLeave) {
+  commit_and_list_quarters();
+  pool.reserved_load = 19;
+  EXPECT_THAT(commit_and_list_quarters(), testing::Each(0));
+}
+
+TEST_F(LeaveLimit, AServerThatHasYetToReportItsSpaceEndsNoLeave) {
+  commit_and_list_quarters();
+  std::vector<ServerSpace> spaces(pool.map.servers_size(), {.capacity_bytes = kGiB});
+  spaces.back() = {};
+  EXPECT_THAT(plan_membership(pool.map, Neighborhood(pool.map), {.spaces = spaces}).departures,
+              IsEmpty());
+}
+
 TEST_F(LeaveLimit, ASlowServerLeavesAsManyGroupsAsAReturnHasFreed) {
   pool.reserved_load = 14.7;
   commit_and_list_quarters();

@@ -197,5 +197,69 @@ TEST_F(Leaves, ASlowServerReturnsAndLeavesByQuartersWithoutARebuild) {
   EXPECT_EQ(std::ranges::count_if(map.groups(), &pb::Group::has_absent_server), group_count / 2);
 }
 
+/// Servers 0 to 3 of ten leave in turn, so that each later one stays in more groups.
+class Takeovers : public Leaves {
+ protected:
+  static constexpr ServerId kLastServer = 3;
+
+  Takeovers() {
+    create_pool("abcdefghij", 180);
+    for (ServerId server = 0; server <= kLastServer; ++server) {
+      map = change_membership(map, {.departures = {{server, "slow", kTimeoutMs}}});
+    }
+  }
+
+  std::vector<GroupId> start_takeovers() {
+    const std::vector<GroupId> groups = plan_takeovers(map, is_last_server);
+    map = change_membership(map, {.takeovers = groups});
+    return groups;
+  }
+
+  static bool is_last_server(ServerId server) { return server == kLastServer; }
+};
+
+TEST_F(Takeovers, EvenOutTheGroupsOfALateServerAndKeepACompleteCopy) {
+  ASSERT_EQ(count_memberships(map, kLastServer), 12);
+  const std::vector<GroupId> groups = start_takeovers();
+  EXPECT_EQ(count_memberships(map, kLastServer), 12);
+  EXPECT_EQ(count_copying_members(), groups.size());
+  EXPECT_THAT(plan_takeovers(map, is_last_server), testing::IsEmpty());
+  EXPECT_FALSE(can_leave_all_groups(map, 0));
+
+  MembershipChange change;
+  for (const GroupId index : groups) {
+    change.promotions.push_back({map.groups(static_cast<int>(index)).absent_server(), index});
+  }
+  map = change_membership(map, change);
+  EXPECT_LE(count_memberships(map, kLastServer), 6);
+  EXPECT_EQ(count_copying_members(), 0);
+  for (const GroupId index : groups) {
+    const pb::Group& group = map.groups(static_cast<int>(index));
+    EXPECT_EQ(group.absent_server(), kLastServer);
+    EXPECT_EQ(group.members_size(), 2);
+    EXPECT_EQ(count_live_copies(map, group), 1);
+  }
+  EXPECT_THAT(plan_takeovers(map, is_last_server), testing::IsEmpty());
+}
+
+TEST_F(Takeovers, GoOnlyFromLateServersToOthers) {
+  EXPECT_THAT(plan_takeovers(map, [](ServerId) { return true; }), testing::IsEmpty());
+  EXPECT_THAT(plan_takeovers(map, [](ServerId) { return false; }), testing::IsEmpty());
+}
+
+TEST_F(Takeovers, EndWhenTheLateServerRecovers) {
+  ASSERT_THAT(start_takeovers(), testing::Not(testing::IsEmpty()));
+  map = change_membership(map, {.departures = {{kLastServer, ""}}});
+  EXPECT_EQ(count_memberships(map, 0), 0);
+}
+
+TEST_F(Takeovers, LeaveEveryGroupAMergeIfTheLateServerFails) {
+  ASSERT_THAT(start_takeovers(), testing::Not(testing::IsEmpty()));
+  map = evict_servers(map, std::array{Eviction{kLastServer}});
+  for (const pb::Group& group : map.groups()) {
+    EXPECT_TRUE(has_live_data(map, group) || can_start_merge(map, group));
+  }
+}
+
 }  // namespace
 }  // namespace flowdisk

@@ -33,3 +33,83 @@ The result has a cliff in the slow servers' `cpu_speed`: 0.010 met 9 to 31% of t
 | slow hosts: paced, Zipf | 11 | 1 to 11 |
 
 So pacing costs nothing, and hot blocks cost 7 to 27 points.
+
+## The limit
+
+Two oracles know the slow servers. Each cell has the windows met on quiet hosts, in percent: closed loops, uniform, Zipf.
+
+| Oracle | Seed 1 | Seed 3 | Seed 5 |
+| --- | --- | --- | --- |
+| `slow-third/oracle` moves the groups with their data, at no cost | 100, 100, 100 | 100, 100, 100 | not run; seed 2 as the others |
+| each slow server asks at once to leave all groups, without a limit | 100, 100, 84 | 100, 100, 100 | 100, 99, 98 |
+| the same, 1.5 s after an exchange | | 100, 99, 98 | |
+| the same, 3 s after it | | 94, 95, 92 | |
+| it keeps half of its groups, and no read goes there if it has a choice; the best of two variants | | 100, 100, 98 | |
+| at once, and a hash decides which of two slow members stays | 100, 100, 98 | 100, 100, 100 | 100, 100, 96 |
+| at once, and both stay | 100, 100, 98 | 100, 100, 100 | 94, 95, 96 |
+
+The second oracle needs switches in the product, and is only in the history: commit 975f668e.
+The disks of the slow host meet 17 to 70% of their windows even with the first oracle, because their agent lacks the CPU time. That oracle misses nothing else, so writes that two of three members acknowledge were not tried.
+
+**A delay of 3 s costs 5 to 8 points.** A paced disk then has a backlog, and the pool has little capacity left to clear it.
+
+## What each change gains
+
+Windows met on quiet hosts, as above. The simulator is deterministic, so each cell is one run.
+
+| Change, with those above it | Seed 1 | Seed 2 | Seed 3 | Seed 4 | Seed 5 | Seed 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6324e461 | 75, 77, 59 | 95, 92, 83 | 60, 58, 52 | 94, 94, 83 | 90, 84, 68 | 89, 89, 62 |
+| a limit by capacity, and all requests in one map | 95, 95, 76 | 97, 96, 88 | 90, 91, 84 | 96, 93, 83 | 89, 89, 75 | 92, 90, 76 |
+| requests by write latency, as of c83bef45 | 100, 99, 78 | | 96, 97, 89 | | 97, 91, 87 | |
+| takeovers | 100, 98, 85 | | 100, 97, 90 | | 95, 92, 89 | |
+
+**The goal, every window on quiet hosts, is missed.** What remains is the time until a server asks, and the catch-up of a takeover, whose source is the saturated server.
+
+### The limit by capacity
+
+A tenth of the machines may always be out, because admission leaves that free. Beyond it, the reservations in use must fit into 95% of what stays in service, and most machines must serve all of their groups.
+A slow server that throttles the disks lowers the measured load, and so may leave even a full pool. The exchange of a quarter between servers at the limit was therefore removed.
+
+The heartbeats carry the reserved load only while a server is on leave. The first version always sent it, which changed the random stream of every simulator test. The first map of a burst therefore relies on the committer's own load.
+
+The 95% is not calibrated. The first oracle meets every window at 94%, but `scenarios/slow-third.toml` with all slow servers out does not. The limit counts no capacity for the groups in which a slow server must stay, which are 8% of the pool's load here (computed).
+
+### Takeovers
+
+A server that becomes slow finds a third of its partners on leave. It stays in those groups and gets all of their reads, which is about 620 units/s (computed) on a machine that delivers 550 to 1,100. In seed 1, one such server was saturated for 45 s, and the Zipf disks' p99 was 10 s. With takeovers it is 3.9 s.
+
+| Option | Verdict |
+| --- | --- |
+| The substitute copies the group | Not built. It takes seconds with these working sets, and hours with a real group. |
+| A hash chooses the server that stays | It needs a catch-up for every such group, also where nobody is late, and gives groups to a server however slow it is. |
+| Both stay | Worse in seed 5, and the same objections. |
+| **A partner that is not late takes groups from a late server, until their numbers are even** | Chosen. The map needs no field: a home server that catches up beside such a server stays, and the earlier member leaves first. |
+
+The gain is small: 0.7 to 2.5 points of all windows on quiet hosts. It will be smaller where a partner has missed many distinct blocks. A partner that is evicted takes over nothing.
+
+### Two ways in which a leave ended by mistake
+
+- The first limit was checked again for servers on leave. A rise of the load then returned a slow server to all of its groups. The limit now only stops further steps, so a pool that was idle during the leaves can be overcommitted until the servers recover.
+- In 0.3.0 too, the join of any server ended every departure: its space was not reported yet, which counted as a lack of room. `ManyLeaves.OverlappingCrashesLoseNoWrite` found it, because each such return counted as a failed trial, and the last server returned 400 s after its recovery.
+
+### Causes
+
+While any server was on leave, a starved host's misses named a slow server: none of 96 events of its disks said `host_stalled` in seeds 4 to 6. Now about two thirds do. The others still name a slow server, although those disks also miss without one.
+Every event of a quiet host names a server that is or was slow.
+
+## Durability
+
+Every write still has two copies on two machines, and every group a complete one. But with a share *s* of the machines on leave, 1 - (1 - *s*)^2 of the groups have only one complete copy: 19% at the old tenth, 36% at the old fifth, 56% at a third, and under 75% at the new bound.
+Such a group has two pairs of devices whose loss destroys data, instead of one, and one more for each substitute that was replaced. The failure of its complete copy needs a merge with a slow server.
+A planned restart is also refused more often, because the server is some group's only complete copy. It then stops as in a failure.
+
+## Not changed
+
+| Suspect | Finding |
+| --- | --- |
+| Reads at slow servers | Sending none to a departing server that has a complete partner made it worse: 86, 83, 74 against 90, 87, 80 in seed 3. The other servers are at over 90%. |
+| Slow substitutes | One map for all requests avoids those that ask together. A later one hands its writes on without a copy. Substitutes are still chosen by their number of groups. |
+| Every other server must answer | Not examined further. The rule protects the last copies from a server that is about to fail. |
+| The leave time of a server on trial | It runs at the full rate, because the groups that it has left have one complete copy for all of that time, which `leave_timeout_minutes` bounds. A server that is slow for a third of the time accumulates none. |
+| The catch-up at a return | It takes 5 to 13 s in the storm. The returning server serves no reads meanwhile. |

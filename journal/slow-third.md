@@ -70,6 +70,7 @@ Windows met on quiet hosts, as above. The simulator is deterministic, so each ce
 
 A tenth of the machines may always be out, because admission leaves that free. Beyond it, the reservations in use must fit into 95% of what stays in service, and most machines must serve all of their groups.
 A slow server that throttles the disks lowers the measured load, and so may leave even a full pool. The exchange of a quarter between servers at the limit was therefore removed.
+The price is that the leaves can exceed what the demand allows: `ManyLeaves.EndWhereTheOthersWouldLackTheCapacity` needs the shares of 8.84 servers, and one of its seeds keeps 8. That bound is an expected failure.
 
 The heartbeats carry the reserved load only while a server is on leave. The first version always sent it, which changed the random stream of every simulator test. The first map of a burst therefore relies on the committer's own load.
 

@@ -10,6 +10,8 @@
 #include "placement/pool_version.h"
 #include "placement/server_stop.h"
 #include "placement/voluntary_eviction.h"
+#include "placement/experiment.h"
+#include "base/checksum.h"
 
 namespace flowdisk {
 namespace {
@@ -83,6 +85,15 @@ uint32_t count_served_quarters(const pb::ServerEntry& entry) {
 // disk's hot range gains too, and differ between servers, so that partners seldom leave the same.
 bool is_departing_from(const pb::ClusterMap& map, GroupId index, ServerId server) {
   const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+  const pb::Group& group = map.groups(static_cast<int>(index));
+  if (KNOB("KEEP", 0) && is_departing(entry) && is_on_leave(entry) && is_home_server(group, server)) {
+    const int slot = group.home_servers(0) == server ? 0 : 1;
+    const pb::ServerEntry& partner = map.servers(group.home_servers(1 - slot));
+    if (is_departing(partner) && is_on_leave(partner)) {
+      if (KNOB("KEEP", 0) == 2) return false;
+      return (mix_bits(index) & 1) != slot;
+    }
+  }
   const uint32_t cycle = index / map.servers_size();
   return is_departing(entry) && ((cycle + server) % kAllQuarters >= count_served_quarters(entry) ||
                                  !is_home_server(map.groups(static_cast<int>(index)), server));

@@ -9,6 +9,7 @@
 #include "placement/partition.h"
 #include "placement/pool_version.h"
 #include "placement/server_stop.h"
+#include "placement/experiment.h"
 
 namespace flowdisk {
 namespace {
@@ -115,6 +116,7 @@ uint32_t count_required_quarters(const pb::ClusterMap& map, ServerId server,
       !has_two_other_machines(map, server)) {
     return kAllQuarters;
   }
+  if (KNOB("NOLIMIT", 1)) return 0;
   const auto is_leaving = [server](ServerId other) { return other == server; };
   uint32_t quarters = 0;
   while (quarters < kAllQuarters && !is_within_leave_limit(map, is_leaving, quarters)) {

@@ -4,6 +4,7 @@
 
 #include "placement/voluntary_eviction.h"
 #include "server/membership/admission.h"
+#include "placement/experiment.h"
 
 namespace flowdisk {
 namespace {
@@ -120,6 +121,13 @@ void Membership::add_own_state(pb::MembershipReport& report) {
   report.set_is_device_late(context_.device.get_statistics().oldest_job_age >= kHealthyJobAge);
   report.set_slowness(monitor_.get_own_report().slowness());
   join_policy_.add_leave_request(report);
+  if (KNOB("ORACLE", -1) >= 0) {
+    const bool is_slow = oracle_speeds.contains(context_.maps.get_own_entry().name());
+    report.set_slowness(is_slow ? "oracle" : "");
+    report.set_leave_timeout_ms(is_slow ? 600'000 : 0);
+    report.set_requested_quarters(is_slow ? KNOB("ORACLE", -1) : 4);
+    report.clear_ends_departure();
+  }
   report.set_resets_eviction_count(join_policy_.has_outlasted_evictions());
   for (const ServerId server : monitor_.get_neighbors()) {
     const PeerState& peer = monitor_.get_peer(server);

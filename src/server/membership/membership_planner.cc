@@ -8,6 +8,7 @@
 #include "placement/voluntary_eviction.h"
 #include "server/membership/admission.h"
 #include "server/membership/link_resolution.h"
+#include "placement/experiment.h"
 
 namespace flowdisk {
 namespace {
@@ -177,7 +178,7 @@ MembershipChange plan_slow_step(const PoolEvidence& evidence, ServerId server,
   }
   if (allows_leave && has_leave_time) {
     const uint32_t quarters = std::max(required_quarters, get_requested_quarters(entry, report));
-    if (quarters == 0 && can_leave_all_groups(map, server)) {
+    if (KNOB("EVICT", 0) && quarters == 0 && can_leave_all_groups(map, server)) {
       return {.evictions = {{server, reason, /*is_voluntary=*/true, timeout_ms}}};
     }
     return quarters < served_quarters
@@ -228,6 +229,8 @@ std::optional<MembershipChange> plan_slow_server(const PoolEvidence& evidence,
     }
     if (!departure && !step.is_empty()) {
       departure = std::move(step);
+    } else if (!step.is_empty()) {
+      departure->departures.push_back(step.departures[0]);
     }
   }
   return departure;

@@ -1,8 +1,11 @@
 #include "placement/leave.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <numeric>
 #include <ranges>
+#include <utility>
 
 #include "placement/machines.h"
 #include "placement/merge.h"
@@ -19,6 +22,8 @@ constexpr double kMachinesPerAbsentMachine = 10;
 /// A server on trial is still busy with the groups that it keeps, so the pool loses little
 /// capacity.
 constexpr double kMachinesPerAbsentShare = 5;
+/// Of the capacity in service. Substitutes spread the load less evenly than home servers do.
+constexpr double kMaxReservedShare = 0.95;
 
 /// Returns true if servers other than `copy`, each up or on leave, hold every write of `group`.
 bool has_second_copy(const pb::ClusterMap& map, const pb::Group& group, ServerId copy) {
@@ -54,12 +59,70 @@ bool has_absent_server_returned(const pb::Group& group) {
   return member != nullptr && is_full_copy(*member);
 }
 
+/// Returns the only complete member of `group` if it is on leave and serves no group by choice.
+std::optional<ServerId> find_retained_server(const pb::ClusterMap& map, const pb::Group& group) {
+  const auto copy = std::ranges::find(group.members(), pb::Member::COMPLETE, &pb::Member::state);
+  if (!group.has_absent_server() || std::ranges::count_if(group.members(), is_full_copy) != 1 ||
+      copy == group.members().end()) {
+    return std::nullopt;
+  }
+  const pb::ServerEntry& entry = map.servers(static_cast<int>(copy->server()));
+  return is_departing(entry) && is_on_leave(entry) && count_served_quarters(entry) == 0
+             ? std::optional(copy->server())
+             : std::nullopt;
+}
+
+/// For a member of `group`. See `plan_takeovers`.
+bool is_taking_over(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
+  return group.absent_server() == server && is_home_server(group, server) &&
+         find_retained_server(map, group).value_or(server) != server;
+}
+
 /// A slow substitute departs from all its groups, and has none to return to.
 bool can_return_to_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server) {
   const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
   return is_home_server(group, server) ||
          (is_restarting(entry) && entry.mode() == pb::ServerEntry::ACTIVE &&
           lacks_home_server(map, group));
+}
+
+/// Returns the quarters that each machine serves by choice, if the servers for which `is_leaving`
+/// holds serve `served_quarters`.
+std::vector<uint32_t> list_machine_quarters(const pb::ClusterMap& map,
+                                            absl::FunctionRef<bool(ServerId)> is_leaving,
+                                            uint32_t served_quarters) {
+  const auto get_quarters = [&](ServerId server) {
+    const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
+    const bool is_absent = is_on_leave(entry) || is_out_voluntarily(entry) || is_departing(entry);
+    return is_leaving(server) ? served_quarters
+           : is_absent        ? count_served_quarters(entry)
+                              : kAllQuarters;
+  };
+  std::vector<uint32_t> quarters;
+  for (const std::vector<ServerId>& machine : list_machine_losses(map)) {
+    quarters.push_back(std::ranges::min(machine | std::views::transform(get_quarters)));
+  }
+  return quarters;
+}
+
+/// In machines.
+double compute_absent_share(const std::vector<uint32_t>& machine_quarters) {
+  return static_cast<double>(machine_quarters.size()) -
+         std::accumulate(machine_quarters.begin(), machine_quarters.end(), 0.0) / kAllQuarters;
+}
+
+double compute_absent_machine_limit(size_t machine_count) {
+  return std::max(kMinAbsentMachineLimit,
+                  static_cast<double>(machine_count) / kMachinesPerAbsentMachine);
+}
+
+bool is_within_restart_limit(const pb::ClusterMap& map,
+                             absl::FunctionRef<bool(ServerId)> is_leaving) {
+  const std::vector<uint32_t> quarters = list_machine_quarters(map, is_leaving, 0);
+  const double machine_count = quarters.size();
+  return std::ranges::count(quarters, 0) <= compute_absent_machine_limit(quarters.size()) &&
+         compute_absent_share(quarters) <=
+             std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentShare);
 }
 
 }  // namespace
@@ -88,32 +151,24 @@ bool is_departing_from(const pb::ClusterMap& map, GroupId index, ServerId server
                                  !is_home_server(map.groups(static_cast<int>(index)), server));
 }
 
-bool is_within_leave_limit(const pb::ClusterMap& map, absl::FunctionRef<bool(ServerId)> is_leaving,
-                           uint32_t served_quarters) {
-  const auto get_quarters = [&](ServerId server) {
-    const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
-    const bool is_absent = is_on_leave(entry) || is_out_voluntarily(entry) || is_departing(entry);
-    return is_leaving(server) ? served_quarters
-           : is_absent        ? count_served_quarters(entry)
-                              : kAllQuarters;
-  };
-  std::vector<uint32_t> machine_quarters;
-  const std::vector<std::vector<ServerId>> machines = list_machines(map);
-  for (const std::vector<ServerId>& machine : machines) {
-    const auto quarters = machine | std::views::transform(get_quarters);
-    if (machines.size() == 1) {
-      std::ranges::copy(quarters, std::back_inserter(machine_quarters));
-    } else {
-      machine_quarters.push_back(std::ranges::min(quarters));
-    }
+bool is_within_slow_leave_limit(const pb::ClusterMap& map, ServerId server,
+                                uint32_t served_quarters, double reserved_load) {
+  const std::vector<uint32_t> quarters = list_machine_quarters(
+      map, [server](ServerId other) { return other == server; }, served_quarters);
+  // Admission leaves the capacity for these.
+  if (compute_absent_share(quarters) <= compute_absent_machine_limit(quarters.size())) {
+    return true;
   }
-  const double machine_count = machine_quarters.size();
-  const double absent_share =
-      machine_count -
-      std::accumulate(machine_quarters.begin(), machine_quarters.end(), 0.0) / kAllQuarters;
-  return std::ranges::count(machine_quarters, 0) <=
-             std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentMachine) &&
-         absent_share <= std::max(kMinAbsentMachineLimit, machine_count / kMachinesPerAbsentShare);
+  double serving_share = 0;
+  for (ServerId other = 0; std::cmp_less(other, map.servers_size()); ++other) {
+    serving_share +=
+        (other == server ? served_quarters
+                         : count_served_quarters(map.servers(static_cast<int>(other)))) /
+        double{kAllQuarters};
+  }
+  // Slowness is relative to the median server, and only servers in full service are substitutes.
+  return 2 * std::ranges::count(quarters, kAllQuarters) > std::ssize(quarters) &&
+         reserved_load <= kMaxReservedShare * serving_share;
 }
 
 Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
@@ -135,7 +190,7 @@ Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
     return make_error(ErrorCode::kConflict, "without server '{}', {}", name,
                       stopped.error().message);
   }
-  if (!is_within_leave_limit(map, is_leaving)) {
+  if (!is_within_restart_limit(map, is_leaving)) {
     return make_error(ErrorCode::kConflict,
                       "with server '{}', over two machines and over a tenth would be out by choice",
                       name);
@@ -148,7 +203,7 @@ bool can_leave_group(const pb::ClusterMap& map, const pb::Group& group, ServerId
     return member.server() != server && member.state() == pb::Member::COMPLETE &&
            map.servers(static_cast<int>(member.server())).is_up();
   });
-  return copy != group.members().end() &&
+  return copy != group.members().end() && !is_taking_over(map, group, server) &&
          (count_live_copies(map, group) >= 2 ||
           ((is_home_server(group, server) || group.has_absent_server()) &&
            has_second_copy(map, group, copy->server()))) &&
@@ -160,6 +215,35 @@ bool can_leave_all_groups(const pb::ClusterMap& map, ServerId server) {
     return find_member(group, server) == nullptr ? !is_needed_by_group(map, group, server)
                                                  : can_leave_group(map, group, server);
   });
+}
+
+std::vector<GroupId> plan_takeovers(const pb::ClusterMap& map,
+                                    absl::FunctionRef<bool(ServerId)> is_late) {
+  // As after the takeovers that are in progress.
+  std::vector<int> group_counts(map.servers_size());
+  for (const pb::Group& group : map.groups()) {
+    const bool has_takeover = find_member(group, group.absent_server()) != nullptr &&
+                              is_taking_over(map, group, group.absent_server());
+    for (const pb::Member& member : group.members()) {
+      group_counts[member.server()] += has_takeover && is_full_copy(member) ? 0 : 1;
+    }
+  }
+  std::vector<GroupId> takeovers;
+  for (GroupId index = 0; std::cmp_less(index, map.groups_size()); ++index) {
+    const pb::Group& group = map.groups(static_cast<int>(index));
+    const std::optional<ServerId> retained = find_retained_server(map, group);
+    const ServerId absent = group.absent_server();
+    const pb::ServerEntry& entry = map.servers(static_cast<int>(absent));
+    if (retained && is_late(*retained) && !is_late(absent) &&
+        group_counts[absent] + 1 < group_counts[*retained] && is_departing(entry) &&
+        is_home_server(group, absent) && find_member(group, absent) == nullptr &&
+        !entry.is_short_of_space() && !is_partitioned_from_group(map, group, absent)) {
+      takeovers.push_back(index);
+      ++group_counts[absent];
+      --group_counts[*retained];
+    }
+  }
+  return takeovers;
 }
 
 void start_planned_restart(pb::ClusterMap& next, const PlannedRestart& restart) {
@@ -184,8 +268,9 @@ void end_expired_leaves(pb::ClusterMap& next) {
 }
 
 void remove_members_on_leave(const pb::ClusterMap& map, GroupId index, pb::Group& group) {
-  for (int member_index = group.members_size() - 1; member_index >= 0; --member_index) {
-    const ServerId server = group.members(member_index).server();
+  // In the order of their joins, so that the server that has taken the group over stays.
+  for (const auto members = group.members(); const pb::Member& member : members) {
+    const ServerId server = member.server();
     const pb::ServerEntry& entry = map.servers(static_cast<int>(server));
     if (is_on_leave(entry) && (!entry.is_up() || (is_departing_from(map, index, server) &&
                                                   can_leave_group(map, group, server)))) {

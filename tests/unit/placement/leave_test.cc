@@ -95,17 +95,34 @@ TEST_F(Leaves, AtMostTwoMachinesOrATenthAreOut) {
   }
 }
 
-TEST_F(Leaves, ServersOnTrialMayLeaveAFifthOfTheMemberships) {
-  create_pool("abcdefghijklmnopqrstuvwxyz0123");
-  const auto is_within_limit = [&](uint32_t quarters) {
-    return is_within_leave_limit(map, [](ServerId server) { return server == 29; }, quarters);
-  };
-  for (ServerId server = 0; server < 11; ++server) {
-    EXPECT_EQ(is_within_limit(0), server <= 10) << server;
+TEST_F(Leaves, ARestartCountsTheSharesOfServersOnTrialUpToAFifth) {
+  create_pool("abcdefghijklmnopqrstuvwxyz0123", 1);
+  for (ServerId server = 2; server < 13; ++server) {
+    EXPECT_EQ(get_refusal(29), "") << server;
     map = change_membership(map, {.departures = {{server, "slow", kTimeoutMs, 2}}});
   }
-  EXPECT_TRUE(is_within_limit(2));
-  EXPECT_FALSE(is_within_limit(1));
+  EXPECT_THAT(get_refusal(29), HasSubstr("out by choice"));
+}
+
+TEST_F(Leaves, SlowServersLeaveWhileTheOthersCarryTheReservedLoadAndAreTheMajority) {
+  for (const auto& [reserved_load, limit] :
+       {std::pair(0.0, 14), std::pair(18.9, 10), std::pair(24.6, 4), std::pair(30.0, 3)}) {
+    create_pool("abcdefghijklmnopqrstuvwxyz0123");
+    ServerId server = 0;
+    for (; is_within_slow_leave_limit(map, server, 0, reserved_load); ++server) {
+      map = change_membership(map, {.departures = {{server, "slow", kTimeoutMs, 0}}});
+    }
+    EXPECT_EQ(server, limit) << reserved_load;
+  }
+}
+
+TEST_F(Leaves, AFailedServerCarriesNoReservedLoad) {
+  create_pool("abcdefghij");
+  map = change_membership(map, {.departures = {{0, "slow", kTimeoutMs}, {1, "slow", kTimeoutMs}}});
+  EXPECT_TRUE(is_within_slow_leave_limit(map, 2, 0, 6.1));
+  map = evict_servers(map, std::array{Eviction{9}});
+  EXPECT_FALSE(is_within_slow_leave_limit(map, 2, 1, 6.1));
+  EXPECT_TRUE(is_within_slow_leave_limit(map, 2, 2, 6.1));
 }
 
 TEST_F(Leaves, RequireAFinalizedUpgrade) {
@@ -178,6 +195,70 @@ TEST_F(Leaves, ASlowServerReturnsAndLeavesByQuartersWithoutARebuild) {
   EXPECT_EQ(count_copying_members(), 0);
   EXPECT_EQ(summarize_groups(map).degraded_count, group_count / 2);
   EXPECT_EQ(std::ranges::count_if(map.groups(), &pb::Group::has_absent_server), group_count / 2);
+}
+
+/// Servers 0 to 3 of ten leave in turn, so that each later one stays in more groups.
+class Takeovers : public Leaves {
+ protected:
+  static constexpr ServerId kLastServer = 3;
+
+  Takeovers() {
+    create_pool("abcdefghij", 180);
+    for (ServerId server = 0; server <= kLastServer; ++server) {
+      map = change_membership(map, {.departures = {{server, "slow", kTimeoutMs}}});
+    }
+  }
+
+  std::vector<GroupId> start_takeovers() {
+    const std::vector<GroupId> groups = plan_takeovers(map, is_last_server);
+    map = change_membership(map, {.takeovers = groups});
+    return groups;
+  }
+
+  static bool is_last_server(ServerId server) { return server == kLastServer; }
+};
+
+TEST_F(Takeovers, EvenOutTheGroupsOfALateServerAndKeepACompleteCopy) {
+  ASSERT_EQ(count_memberships(map, kLastServer), 12);
+  const std::vector<GroupId> groups = start_takeovers();
+  EXPECT_EQ(count_memberships(map, kLastServer), 12);
+  EXPECT_EQ(count_copying_members(), groups.size());
+  EXPECT_THAT(plan_takeovers(map, is_last_server), testing::IsEmpty());
+  EXPECT_FALSE(can_leave_all_groups(map, 0));
+
+  MembershipChange change;
+  for (const GroupId index : groups) {
+    change.promotions.push_back({map.groups(static_cast<int>(index)).absent_server(), index});
+  }
+  map = change_membership(map, change);
+  EXPECT_LE(count_memberships(map, kLastServer), 6);
+  EXPECT_EQ(count_copying_members(), 0);
+  for (const GroupId index : groups) {
+    const pb::Group& group = map.groups(static_cast<int>(index));
+    EXPECT_EQ(group.absent_server(), kLastServer);
+    EXPECT_EQ(group.members_size(), 2);
+    EXPECT_EQ(count_live_copies(map, group), 1);
+  }
+  EXPECT_THAT(plan_takeovers(map, is_last_server), testing::IsEmpty());
+}
+
+TEST_F(Takeovers, GoOnlyFromLateServersToOthers) {
+  EXPECT_THAT(plan_takeovers(map, [](ServerId) { return true; }), testing::IsEmpty());
+  EXPECT_THAT(plan_takeovers(map, [](ServerId) { return false; }), testing::IsEmpty());
+}
+
+TEST_F(Takeovers, EndWhenTheLateServerRecovers) {
+  ASSERT_THAT(start_takeovers(), testing::Not(testing::IsEmpty()));
+  map = change_membership(map, {.departures = {{kLastServer, ""}}});
+  EXPECT_EQ(count_memberships(map, 0), 0);
+}
+
+TEST_F(Takeovers, LeaveEveryGroupAMergeIfTheLateServerFails) {
+  ASSERT_THAT(start_takeovers(), testing::Not(testing::IsEmpty()));
+  map = evict_servers(map, std::array{Eviction{kLastServer}});
+  for (const pb::Group& group : map.groups()) {
+    EXPECT_TRUE(has_live_data(map, group) || can_start_merge(map, group));
+  }
 }
 
 }  // namespace

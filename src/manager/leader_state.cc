@@ -27,6 +27,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       released_writes(loop, metadata, leadership, catalog, peers, handover_window,
                       std::move(stored.released_writes)),
       feed(loop, catalog, peers, upgrade, released_writes, stored.secret),
+      policy_members(loop, catalog, peers, stored.secret),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
       reconciler(loop, catalog, writer, peers, feed, orphans, access, pool, config.name,
                  stored.secret, leadership.get_leader().restore_epoch()),
@@ -56,6 +57,7 @@ void LeaderState::handle_connected(const Identity& peer) {
   } else if (peer.role == Role::kServer) {
     snapshots.handle_disconnected(peer);
     orphans.schedule_scan(peer.name);
+    policy_members.handle_server_connected(peer.name);
   }
 }
 
@@ -127,6 +129,8 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (peer.role == Role::kServer && message.has_disk_size_request()) {
     peers.send_to_peer(peer.role, peer.name,
                        describe_disk_sizes(catalog, message.disk_size_request()));
+  } else if (peer.role == Role::kServer && message.has_policy_member_request()) {
+    policy_members.handle_request(peer.name, message.policy_member_request());
   } else if (peer.role == Role::kServer && message.has_space_hold_reply()) {
     space_holder.handle_reply(peer.name, message.space_hold_reply());
   } else if (peer.role == Role::kServer && message.has_exclusive_space_report()) {

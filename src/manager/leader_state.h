@@ -15,6 +15,7 @@
 #include "manager/peers/attachment_feed.h"
 #include "manager/peers/client_table.h"
 #include "manager/peers/host_process_table.h"
+#include "manager/peers/policy_member_feed.h"
 #include "manager/peers/revocation_feed.h"
 #include "manager/pool/copy_separator.h"
 #include "manager/pool/pool_monitor.h"
@@ -58,6 +59,7 @@ struct LeaderState {
   HandoverWindow handover_window;
   ReleasedWriteTable released_writes;
   AttachmentFeed feed;
+  PolicyMemberFeed policy_members;
   ClientTable clients{peers};
   HostProcessTable host_processes{peers, epoch};
   FailureTable failures{loop, flows, events};

@@ -12,7 +12,7 @@ constexpr size_t kMaxTokenBytes = 32;
 
 }  // namespace
 
-LedgerService::LedgerService(EventLoop& loop, const MapReplica& maps, const AccessControl& access)
+LedgerService::LedgerService(EventLoop& loop, const MapReplica& maps, AccessControl& access)
     : loop_(loop), maps_(maps), access_(access) {
   handle_map();
 }
@@ -55,6 +55,22 @@ void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& conne
   if (access_.get_secret().empty()) {
     return;
   }
+  PolicyMemberCache& members = access_.get_policy_members();
+  if (std::ranges::all_of(message.draws(), [&](const pb::LedgerDraw& draw) {
+        return members.is_member(connection->host_name, draw.ledger_token());
+      })) {
+    return apply_draws(connection, message);
+  }
+  members.request_update(connection->host_name,
+                         [this, weak_connection = std::weak_ptr(connection), message] {
+                           if (const auto open_connection = weak_connection.lock()) {
+                             apply_draws(open_connection, message);
+                           }
+                         });
+}
+
+void LedgerService::apply_draws(const std::shared_ptr<InboundConnection>& connection,
+                                const pb::LedgerMessage& message) {
   update_complete_epoch();
   const pb::ClusterMap& map = maps_.get_map();
   pb::LedgerMessage answer;
@@ -95,7 +111,9 @@ void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& conne
 
 LedgerService::Policy* LedgerService::open_account(const pb::LedgerDraw& draw,
                                                    const std::string& host_name) {
-  const auto existing = policies_.find(draw.ledger_token());
+  const bool is_member = access_.get_policy_members().is_member(host_name, draw.ledger_token());
+  const std::pair key(draw.ledger_token(), is_member ? std::string() : host_name);
+  const auto existing = policies_.find(key);
   if (existing != policies_.end() && existing->second.owners.contains(draw.account())) {
     return &existing->second;
   }
@@ -104,7 +122,7 @@ LedgerService::Policy* LedgerService::open_account(const pb::LedgerDraw& draw,
     return nullptr;
   }
   ++account_counts_[host_name];
-  Policy& policy = policies_[draw.ledger_token()];
+  Policy& policy = policies_[key];
   policy.owners[draw.account()].host_name = host_name;
   if (!policy.grant_timer) {
     policy.grant_timer.emplace(loop_, [this, &policy] { grant_requests(policy, std::nullopt); });
@@ -136,7 +154,7 @@ void LedgerService::send_receipts(InboundConnection& connection, pb::LedgerMessa
 }
 
 void LedgerService::expire_accounts() {
-  for (auto& [token, policy] : policies_) {
+  for (auto& [key, policy] : policies_) {
     for (const LimitLedger::AccountId id : policy.ledger.expire_accounts(loop_.now())) {
       --account_counts_[policy.owners.extract(id).mapped().host_name];
     }

@@ -19,7 +19,7 @@ class LedgerService {
   /// The draws of further accounts get no answer.
   static constexpr size_t kMaxHostAccountCount = 16384;
 
-  LedgerService(EventLoop& loop, const MapReplica& maps, const AccessControl& access);
+  LedgerService(EventLoop& loop, const MapReplica& maps, AccessControl& access);
 
   /// Call it after each adopted map.
   void handle_map();
@@ -56,6 +56,8 @@ class LedgerService {
   };
 
   void update_complete_epoch();
+  void apply_draws(const std::shared_ptr<InboundConnection>& connection,
+                   const pb::LedgerMessage& message);
   /// Returns null if `draw` would open an account beyond the bounds.
   Policy* open_account(const pb::LedgerDraw& draw, const std::string& host_name);
   /// Sends the receipts of the grants, except that of `answered_id`.
@@ -65,9 +67,10 @@ class LedgerService {
 
   EventLoop& loop_;
   const MapReplica& maps_;
-  const AccessControl& access_;
-  /// By ledger token.
-  std::map<std::string, Policy> policies_;
+  AccessControl& access_;
+  /// By ledger token, and the name of a host that has no disk of the policy or else an empty one.
+  /// Such a host may not have learned of its loss, so it gets a ledger of its own.
+  std::map<std::pair<std::string, std::string>, Policy> policies_;
   /// By host.
   std::map<std::string, size_t> account_counts_;
   std::map<GroupId, Join> joins_;

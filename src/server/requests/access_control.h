@@ -13,6 +13,7 @@
 #include "protocol/metadata_keys.h"
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"
+#include "server/limits/policy_member_cache.h"
 #include "server/membership/log_cursor.h"
 #include "server/requests/revocation_table.h"
 
@@ -67,6 +68,7 @@ class AccessControl {
   uint32_t get_minimum_attach_epoch(DiskId disk) const;
   /// Returns an empty string unless a host has opened the disk on this process, and still may.
   std::string get_owner_name(DiskId disk) const;
+  PolicyMemberCache& get_policy_members() { return policy_members_; }
   SessionHistory& get_history() { return history_; }
   LayerRegistry& get_layers() { return history_.get_layers(); }
 
@@ -106,6 +108,7 @@ class AccessControl {
   /// When each read-only session was opened, ascending.
   std::deque<std::pair<Time, DiskId>> reader_open_times_;
   RevocationTable revocations_{store_, history_};
+  PolicyMemberCache policy_members_{loop_};
   Timer poll_timer_;
   Lifetime lifetime_;
 };

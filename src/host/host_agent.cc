@@ -192,11 +192,9 @@ class Agent final : public HostAgent {
   /// may have written after a write that its session has fenced here.
   void handle_host_connection(const pb::ControlMessage& message) {
     const pb::HostConnection& connection = message.host_connection();
-    const pb::HostConnection previous = std::exchange(latest_connection_, connection);
-    const uint64_t own_number =
-        previous.leader_epoch() == connection.leader_epoch() ? previous.number() : 0;
+    const uint64_t own_number = std::exchange(connection_number_, connection.number());
     // The connections before this process's first one are those of its predecessors.
-    if (previous.number() != 0 && connection.confirmed_number() > own_number) {
+    if (own_number != 0 && connection.confirmed_number() > own_number) {
       for (const auto& [id, disk] : disks_.get_disks()) {
         disk->prevent_write_repetitions();
       }
@@ -277,7 +275,7 @@ class Agent final : public HostAgent {
   bool is_state_unreadable_ = false;
   uint64_t stored_pool_id_ = 0;
   std::string holder_problem_;
-  pb::HostConnection latest_connection_;
+  uint64_t connection_number_ = 0;
   Timer restore_timer_;
 };
 

@@ -28,6 +28,7 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
                       std::move(stored.released_writes)),
       feed(loop, catalog, peers, upgrade, released_writes, stored.secret),
       policy_members(loop, catalog, peers, stored.secret),
+      host_processes(leadership, catalog, peers, stored.connection_numbers),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
       reconciler(loop, catalog, writer, peers, feed, orphans, access, pool, config.name,
                  stored.secret, leadership.get_leader().restore_epoch()),
@@ -89,6 +90,8 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
       grants.handle_report();
     }
   } else if (is_host && message.has_attachment_status_report()) {
+    // An agent of release 0.3.0 returns no `pb::HostConnection`.
+    host_processes.confirm_connection(peer.name);
     feed.handle_report(peer.name, message.attachment_status_report());
     exports.handle_report(peer.name, message.attachment_status_report());
     renewer.handle_report(message.attachment_status_report());

@@ -61,7 +61,7 @@ struct LeaderState {
   AttachmentFeed feed;
   PolicyMemberFeed policy_members;
   ClientTable clients{peers};
-  HostProcessTable host_processes{peers, epoch};
+  HostProcessTable host_processes;
   FailureTable failures{loop, flows, events};
   AccessTable access;
   OrphanTable orphans;

@@ -408,6 +408,40 @@ TEST_P(ForgedRates, ChangeNoLimitOfAnotherHost) {
   EXPECT_NEAR(pool.measure_total_rate(pool.run_period(5s)), 296, 4);
 }
 
+/// The parameter says whether the leader changes after the disk of host-0 has left the policy.
+class FormerMember : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(LimitLedger, FormerMember, testing::Bool());
+
+// The host misses the command, and so keeps drawing with the policy's token.
+TEST_P(FormerMember, TakesNoTokensOfThePolicy) {
+  LedgerPool pool(500, 2, {.host_count = 2});
+  pool.start_all_disks(kSectorReads);
+  pool.run_for(7s);
+  EXPECT_NEAR(pool.get_disk(1).measure_period(pool.run_period(5s)).units_per_second, 248, 10);
+  pool.get_network().block_both_ways({"host-0", "manager-0"});
+  pool.call_api("PUT", "/v1/disks/disk-0/policy", {{"limit", 500}}, 1s);
+  if (GetParam()) {
+    pool.get_manager(0).restart();
+  }
+  pool.run_for(15s);
+  const check::Period period = pool.run_period(5s);
+  EXPECT_NEAR(pool.get_disk(1).measure_period(period).units_per_second, 495, 5);
+  EXPECT_NEAR(pool.get_disk(0).measure_period(period).units_per_second, 495, 5);
+}
+
+TEST(LimitLedger, SharesTheLimitWithAHostThatJoinsThePolicyLater) {
+  LedgerPool pool(500, 1, {.host_count = 2});
+  pool.start_all_disks(kSectorReads);
+  pool.run_for(7s);
+  SimDisk& disk = pool.add_disk({.host = 1, .policy = "tenant"});
+  const double start = pool.get_seconds();
+  disk.start_workload(kSectorReads);
+  EXPECT_NEAR(pool.measure_total_rate(pool.run_period(10s)), 495, 5);
+  EXPECT_EQ(pool.measure_stall(disk, {start, start + 10}), 0);
+  pool.expect_limit();
+}
+
 class RandomLedgerFaults : public testing::TestWithParam<uint64_t> {};
 
 INSTANTIATE_TEST_SUITE_P(LimitLedger, RandomLedgerFaults, testing::Range<uint64_t>(1, 5));

@@ -185,27 +185,42 @@ TEST_F(RestoreIdentity, HookOfTheBackupsLastHostDoesNotAttachADiskThatWasUsedEls
   EXPECT_EQ(attach_as_hook("vm"), 200);
 }
 
-TEST_F(RestoreIdentity, HookOfTheBackupsOwnerGainsNoAccessBeforeTheScansEnd) {
-  pool.attach_export("vm", "host-1");
-  backup = read_metadata(pool);
-  pool.detach_export("vm", "host-1");
-  pool.write_text("vm", "nnnn");
-  pool.get_host(1).restart();
-  bool drops_reports = true;
-  pool.get_manager(0).frame_filter = [&](const Identity&, const Frame& frame) {
-    pb::ControlMessage message;
-    return drops_reports && frame.parse(message) && message.has_orphan_report() ? kDropFrame
-                                                                                : kDeliverFrame;
-  };
-  restore_backup();
-  ASSERT_EQ(pool.get_json("disks/vm").at("host"), "host-1");
+/// The backup has "vm" on host-1, and host-0 has written to it since. No scan has ended.
+class FormerOwnerOfTheBackup : public RestoreIdentity {
+ protected:
+  FormerOwnerOfTheBackup() {
+    pool.attach_export("vm", "host-1");
+    backup = read_metadata(pool);
+    pool.detach_export("vm", "host-1");
+    pool.write_text("vm", "nnnn");
+    pool.get_host(1).restart();
+    pool.get_manager(0).frame_filter = [](const Identity&, const Frame& frame) {
+      pb::ControlMessage message;
+      return frame.parse(message) && message.has_orphan_report() ? kDropFrame : kDeliverFrame;
+    };
+    restore_backup();
+    EXPECT_EQ(pool.get_json("disks/vm").at("host"), "host-1");
+  }
+
+  void finish_scans() {
+    pool.get_manager(0).frame_filter = nullptr;
+    pool.get_manager(0).restart();
+    pool.run_for(10s);
+    EXPECT_EQ(pool.get_json("disks/vm").at("host"), nullptr);
+  }
+};
+
+TEST_F(FormerOwnerOfTheBackup, GainsNoAccessByAnAttachment) {
   const Json body{{"domain_uuid", "invented"}};
   EXPECT_EQ(attach_as_hook("vm", body), 409);
-  drops_reports = false;
-  pool.get_manager(0).restart();
-  pool.run_for(10s);
-  ASSERT_EQ(pool.get_json("disks/vm").at("host"), nullptr);
+  finish_scans();
   EXPECT_EQ(attach_as_hook("vm", body), 403);
+}
+
+TEST_F(FormerOwnerOfTheBackup, GainsNoAccessByADetachment) {
+  pool.detach_export("vm", "host-1");
+  finish_scans();
+  EXPECT_EQ(attach_as_hook("vm"), 403);
 }
 
 /// A restore undoes a command that no server has stored. The next one has a backup of that command.

@@ -25,6 +25,8 @@ inline constexpr std::string_view kDeletedDiskPrefix = "/flowdisk/deleted-disks/
 inline constexpr std::string_view kRetiredDiskPrefix = "/flowdisk/retired-disks/";
 /// Followed by `format_snapshot_id`.
 inline constexpr std::string_view kSnapshotPrefix = "/flowdisk/snapshots/";
+/// Followed by the host's name: `pb::HostConnection::confirmed_number`, in decimal.
+inline constexpr std::string_view kHostConnectionPrefix = "/flowdisk/host-connections/";
 /// Followed by a sequence number.
 inline constexpr std::string_view kEventPrefix = "/flowdisk/events/";
 

@@ -33,6 +33,7 @@ std::vector<RangePager> list_ranges(const pb::LeaderRecord& leader) {
       {.start_key = std::string(kMapKey)}};
   ranges.insert(ranges.begin(), make_prefix_range(kReleasedWritePrefix, kPageBatchCount));
   ranges.insert(ranges.begin(), {.start_key = std::string(kClosedHandoversKey)});
+  ranges.insert(ranges.begin(), make_prefix_range(kHostConnectionPrefix));
   if (leader.restore_epoch() != 0) {
     ranges.insert(ranges.begin(), make_prefix_range(kRevocationPrefix));
   }
@@ -107,6 +108,12 @@ Result<> StateLoader::load_entry(const MetadataEntry& entry) {
              !absl::SimpleAtoi(entry.value, &state_.closed_handover_revision)) {
     spdlog::warn("{}: ignoring the corrupt record {}", config_.name, entry.key);
     state_.closed_handover_revision = 0;
+  } else if (entry.key.starts_with(kHostConnectionPrefix)) {
+    uint64_t& number = state_.connection_numbers[entry.key.substr(kHostConnectionPrefix.size())];
+    if (!absl::SimpleAtoi(entry.value, &number)) {
+      spdlog::warn("{}: ignoring the corrupt record {}", config_.name, entry.key);
+      number = 0;
+    }
   } else if (entry.key.starts_with(kReleasedWritePrefix) &&
              !state_.released_writes.emplace_back().ParseFromString(entry.value)) {
     return make_error(ErrorCode::kCorrupt, "the record {} is corrupt", entry.key);

@@ -21,6 +21,8 @@ struct StoredState {
   pb::CapacityRecord capacity;
   std::vector<pb::ReleasedWrites> released_writes;
   uint64_t closed_handover_revision = 0;
+  /// By host. See `kHostConnectionPrefix`.
+  NameMap<uint64_t> connection_numbers;
 };
 
 /// Retries until it succeeds. Only the leader writes the catalog, so the pages are consistent.

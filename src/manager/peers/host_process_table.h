@@ -9,12 +9,15 @@ namespace flowdisk {
 
 class HostProcessTable {
  public:
-  HostProcessTable(PeerTable& peers, uint64_t leader_epoch)
-      : peers_(peers), leader_epoch_(leader_epoch) {}
+  /// `stored_numbers` are those under `kHostConnectionPrefix`.
+  HostProcessTable(Leadership& leadership, const Catalog& catalog, PeerTable& peers,
+                   const NameMap<uint64_t>& stored_numbers);
 
   /// Sends the `pb::HostConnection`, which must precede the connection's attachments.
   void handle_host_connected(const std::string& host);
   void handle_confirmation(const std::string& host, const pb::HostConnection& connection);
+  /// Records that the process of the latest connection may serve the disks of `host`.
+  void confirm_connection(const std::string& host);
   /// Returns true if `host` is connected, and its agent is of a later release than 0.3.0.
   bool has_upgraded_agent(const std::string& host) const;
   void set_holder_problem(const std::string& host, const std::string& problem);
@@ -24,12 +27,19 @@ class HostProcessTable {
  private:
   struct Host {
     pb::HostConnection connection;
+    bool has_returned_connection = false;
     std::string holder_problem;
   };
 
+  void commit_numbers();
+
+  Leadership& leadership_;
+  const Catalog& catalog_;
   PeerTable& peers_;
-  const uint64_t leader_epoch_;
   NameMap<Host> hosts_;
+  std::set<std::string> uncommitted_hosts_;
+  bool is_committing_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace flowdisk

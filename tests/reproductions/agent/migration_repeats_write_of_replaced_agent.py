@@ -6,7 +6,9 @@ and its own directories, as on a new machine. Its client reads A and writes B. T
 attached to host-1 for a migration, and read there. When the first agent continues, it takes the
 migration for the cause of its fence, gets the disk back and runs A again.
 
---new-leader also ends the replacement and restarts the manager before the migration (MOVE-36).
+--new-leader also ends the replacement and restarts the manager before the migration.
+--released-replacement does so with a replacement of release 0.3.0.
+--no-manager runs the replacement from a copy of the state directory while no manager runs (MOVE-36).
 --control leaves the migration out.
 """
 
@@ -24,7 +26,7 @@ BLOCK_BYTES = 4096
 WRITE_BYTES = 16 << 20
 
 
-def start_replacement(cluster, socket_directory):
+def start_replacement(cluster, socket_directory, arguments):
     directory = cluster.root / "replacement"
     shutil.copytree(cluster.directory / "nodes/host-0", directory)
     config_path = directory / "node.toml"
@@ -35,15 +37,26 @@ def start_replacement(cluster, socket_directory):
     ]:
         value.mkdir()
         config = re.sub(rf"(?m)^{key} = .*$", f'{key} = "{value}"', config)
+    if arguments.no_manager:
+        shutil.copytree(cluster.directory / "state/host-0", cluster.root / "state", dirs_exist_ok=True)
     config_path.write_text(re.sub(r"(?m)^metrics_address = .*$", "", config))
-    return subprocess.Popen(["flowdisk", "host", "--config", config_path])
+    program = "flowdisk"
+    if arguments.released_replacement:
+        program = os.environ["FLOWDISK_SOURCE"] + "/build/release-0.3.0/flowdisk"
+    return subprocess.Popen([program, "host", "--config", config_path])
 
 
 def read_value(client):
     return chr(client.read_data(0, BLOCK_BYTES)[0])
 
 
+def add_options(parser):
+    for option in ("--new-leader", "--released-replacement", "--no-manager"):
+        parser.add_argument(option, action="store_true")
+
+
 def run_test(arguments):
+    has_new_leader = arguments.new_leader or arguments.released_replacement or arguments.no_manager
     with Cluster(server_iops=1000) as cluster:
         cluster.run("disk", "create", "vm", "--size", "1G")
         path = cluster.attach_disk("vm", "host-0")
@@ -54,16 +67,19 @@ def run_test(arguments):
         first.send_request(WRITE, 0, WRITE_BYTES, b"A" * WRITE_BYTES)
         time.sleep(0.4)
         os.kill(agent_pid, signal.SIGSTOP)
-        replacement = start_replacement(cluster, cluster.root / "run")
+        if arguments.no_manager:
+            cluster.control("stop", "manager-0")
+        replacement = start_replacement(cluster, cluster.root / "run", arguments)
         try:
             reader = connect_with_retries(str(cluster.root / "run" / os.path.basename(path)))
             values = [read_value(reader)]
             reader.write_data(0, b"B" * BLOCK_BYTES)
             time.sleep(6)
-            if arguments.new_leader and not arguments.control:
+            if has_new_leader and not arguments.control:
                 replacement.terminate()
                 replacement.wait()
-                cluster.control("stop", "manager-0")
+                if not arguments.no_manager:
+                    cluster.control("stop", "manager-0")
                 cluster.control("start", "manager-0")
                 time.sleep(5)
             if not arguments.control:
@@ -86,4 +102,4 @@ def run_test(arguments):
     )
 
 
-run_main(run_test, __doc__, lambda parser: parser.add_argument("--new-leader", action="store_true"))
+run_main(run_test, __doc__, add_options)

@@ -457,9 +457,8 @@ TEST_F(RenewalAfterFence, FailsTheWriteIfThatProcessFencesTheRenewalToo) {
 /// The host's second connection to a manager follows a fence of its write.
 class ReconnectionAfterFence : public RenewalAfterFence {
  protected:
-  void send_connection(uint64_t leader_epoch, uint64_t number, uint64_t confirmed_number) {
+  void send_connection(uint64_t number, uint64_t confirmed_number) {
     pb::ControlMessage message;
-    message.mutable_host_connection()->set_leader_epoch(leader_epoch);
     message.mutable_host_connection()->set_number(number);
     message.mutable_host_connection()->set_confirmed_number(confirmed_number);
     manager->send_message(message);
@@ -472,25 +471,25 @@ class ReconnectionAfterFence : public RenewalAfterFence {
 };
 
 TEST_F(ReconnectionAfterFence, RepeatsTheWriteIfOnlyEarlierProcessesHaveConnected) {
-  send_connection(1, 5, 4);
+  send_connection(5, 4);
   // The manager has missed the first confirmation.
-  send_connection(1, 6, 4);
-  send_connection(1, 8, 6);
-  send_connection(2, 1, 0);
+  send_connection(6, 4);
+  send_connection(8, 6);
+  send_connection(uint64_t{1} << 32, 8);
   migrate_and_return();
   EXPECT_EQ(client->receive_reply(), (SimpleReply{1, 0}));
 }
 
 TEST_F(ReconnectionAfterFence, FailsTheWriteIfAnotherProcessHasConnected) {
-  send_connection(1, 5, 4);
-  send_connection(1, 7, 6);
+  send_connection(5, 4);
+  send_connection(7, 6);
   migrate_and_return();
   expect_failure_without_repetition();
 }
 
 TEST_F(ReconnectionAfterFence, FailsTheWriteIfAnotherProcessHasConnectedToTheNextLeader) {
-  send_connection(1, 5, 4);
-  send_connection(2, 2, 1);
+  send_connection(5, 4);
+  send_connection((uint64_t{1} << 32) + 1, uint64_t{1} << 32);
   migrate_and_return();
   expect_failure_without_repetition();
 }

@@ -420,7 +420,7 @@ TEST_P(FormerMember, TakesNoTokensOfThePolicy) {
   pool.run_for(7s);
   EXPECT_NEAR(pool.get_disk(1).measure_period(pool.run_period(5s)).units_per_second, 248, 10);
   pool.get_network().block_both_ways({"host-0", "manager-0"});
-  pool.call_api("PUT", "/v1/disks/disk-0/policy", {{"limit", 500}}, 1s);
+  call_api_checked(pool, "PUT", "/v1/disks/disk-0/policy", {{"leave_policy", true}});
   if (GetParam()) {
     pool.get_manager(0).restart();
   }

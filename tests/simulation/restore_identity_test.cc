@@ -193,6 +193,7 @@ class FormerOwnerOfTheBackup : public RestoreIdentity {
     backup = read_metadata(pool);
     pool.detach_export("vm", "host-1");
     pool.write_text("vm", "nnnn");
+    // A new agent does not remember its release of the disk.
     pool.get_host(1).restart();
     pool.get_manager(0).frame_filter = [](const Identity&, const Frame& frame) {
       pb::ControlMessage message;
@@ -218,6 +219,8 @@ TEST_F(FormerOwnerOfTheBackup, GainsNoAccessByAnAttachment) {
 }
 
 TEST_F(FormerOwnerOfTheBackup, GainsNoAccessByADetachment) {
+  // The agent expects a client for 20 s.
+  pool.run_for(20s);
   pool.detach_export("vm", "host-1");
   finish_scans();
   EXPECT_EQ(attach_as_hook("vm"), 403);

@@ -56,17 +56,24 @@ void LedgerService::handle_draws(const std::shared_ptr<InboundConnection>& conne
     return;
   }
   PolicyMemberCache& members = access_.get_policy_members();
-  if (std::ranges::all_of(message.draws(), [&](const pb::LedgerDraw& draw) {
-        return members.is_member(connection->host_name, draw.ledger_token());
-      })) {
-    return apply_draws(connection, message);
+  const std::string& host = connection->host_name;
+  for (const pb::LedgerDraw& draw : message.draws()) {
+    if (members.is_member(host, draw.ledger_token())) {
+      continue;
+    }
+    const auto own_ledger = policies_.find({draw.ledger_token(), host});
+    if (own_ledger == policies_.end() || !own_ledger->second.owners.contains(draw.account())) {
+      // The host may have just got a disk of the policy.
+      return members.request_update(host,
+                                    [this, weak_connection = std::weak_ptr(connection), message] {
+                                      if (const auto open_connection = weak_connection.lock()) {
+                                        apply_draws(open_connection, message);
+                                      }
+                                    });
+    }
+    members.request_update(host, nullptr);
   }
-  members.request_update(connection->host_name,
-                         [this, weak_connection = std::weak_ptr(connection), message] {
-                           if (const auto open_connection = weak_connection.lock()) {
-                             apply_draws(open_connection, message);
-                           }
-                         });
+  apply_draws(connection, message);
 }
 
 void LedgerService::apply_draws(const std::shared_ptr<InboundConnection>& connection,

@@ -27,8 +27,8 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       released_writes(loop, metadata, leadership, catalog, peers, handover_window,
                       std::move(stored.released_writes)),
       feed(loop, catalog, peers, upgrade, released_writes, stored.secret),
-      policy_members(loop, catalog, peers, stored.secret),
       host_processes(leadership, catalog, peers, stored.connection_numbers),
+      policy_members(loop, catalog, peers, host_processes, stored.secret),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
       reconciler(loop, catalog, writer, peers, feed, orphans, access, pool, config.name,
                  stored.secret, leadership.get_leader().restore_epoch()),
@@ -52,6 +52,7 @@ void LeaderState::handle_connected(const Identity& peer) {
     // The connection may replace one whose end this manager has not seen.
     handle_disconnected(peer);
     host_processes.handle_host_connected(peer.name);
+    policy_members.handle_host_connected(peer.name);
     clients.handle_host_connected(peer.name);
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);

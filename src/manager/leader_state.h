@@ -59,9 +59,9 @@ struct LeaderState {
   HandoverWindow handover_window;
   ReleasedWriteTable released_writes;
   AttachmentFeed feed;
-  PolicyMemberFeed policy_members;
   ClientTable clients{peers};
   HostProcessTable host_processes;
+  PolicyMemberFeed policy_members;
   FailureTable failures{loop, flows, events};
   AccessTable access;
   OrphanTable orphans;

@@ -166,6 +166,22 @@ TEST_F(RestoreIdentity, OrphanKeepsTheSizeOfItsRecovery) {
   EXPECT_EQ(pool.get_json("disks/grown").at("size_bytes"), 4 * kMiB);
 }
 
+TEST_F(RestoreIdentity, SizeThatOnlyAHostHasReportedOutlastsTheNextRestore) {
+  pool.attach_export("vm");
+  backup = read_metadata(pool);
+  pool.isolate_machines({"server-0", "server-1", "server-2", "server-3"});
+  resize_disk("vm", 2 * kMiB);
+  crash_managers(pool);
+  erase_metadata(pool);
+  pool.get_network().reset_connections({});
+  pool.get_network().heal_all();
+  restore_backup(0s);
+  ASSERT_EQ(pool.get_json("disks/vm").at("size_bytes"), 2 * kMiB);
+  pool.detach_export("vm");
+  restore_backup();
+  EXPECT_EQ(pool.get_json("disks/vm").at("size_bytes"), 2 * kMiB);
+}
+
 TEST_F(RestoreIdentity, FirstOwnerDoesNotWaitForTheSealerOfAnUnusedDisk) {
   pool.take_snapshot("blank@a");
   const Time start_time = pool.get_simulation().now();
@@ -221,8 +237,10 @@ TEST_F(FormerOwnerOfTheBackup, GainsNoAccessByAnAttachment) {
 TEST_F(FormerOwnerOfTheBackup, GainsNoAccessByADetachment) {
   // The agent expects a client for 20 s.
   pool.run_for(20s);
-  pool.detach_export("vm", "host-1");
+  EXPECT_THAT(pool.get_refusal("POST", "disks/vm/detach", {{"host", "host-1"}}),
+              testing::HasSubstr("have changed after the restored backup"));
   finish_scans();
+  EXPECT_THAT(pool.get_json("disks/vm").at("fenced_hosts"), ElementsAre("host-1"));
   EXPECT_EQ(attach_as_hook("vm"), 403);
 }
 

@@ -90,6 +90,16 @@ Result<> check_no_clients(const ApiCall& call, const DetachRequest& request) {
   return {};
 }
 
+/// After a restore, an export may have ended by force, which a plain detachment would hide.
+Result<> check_restored_exports(const LeaderState& state, const pb::DiskRecord& disk,
+                                const DetachRequest& request) {
+  for (const std::string& host : list_detached_hosts(&disk, request)) {
+    FLOWDISK_RETURN_IF_ERROR(request.is_forced ? Result<>()
+                                               : check_restored_export(state, disk, host));
+  }
+  return {};
+}
+
 bool has_all_reports(const ApiCall& call, const DetachRequest& request) {
   const pb::DiskRecord* disk = call.state.catalog.find_disk(request.name);
   return std::ranges::all_of(list_detached_hosts(disk, request), [&](const std::string& host) {
@@ -192,6 +202,7 @@ Result<> plan_detachment(const ApiCall& call, const DetachRequest& request, Cata
   if (host.empty() && !request.is_forced) {
     FLOWDISK_RETURN_IF_ERROR(check_no_unreported_migration(call.state, disk));
   }
+  FLOWDISK_RETURN_IF_ERROR(check_restored_exports(call.state, disk, request));
   FLOWDISK_RETURN_IF_ERROR(check_no_clients(call, request));
   if (host.empty() || disk.standby_host().empty()) {
     disk.set_previous_host(disk.host());
@@ -318,6 +329,9 @@ void collect_client_reports(const ApiCall& call, DetachRequest request, ReplyCal
     const pb::DiskRecord* stored = call.state.catalog.find_disk(call.name);
     if (stored != nullptr && request.host == stored->host() &&
         !check_restored_migration(call.state, *stored)) {
+      return false;
+    }
+    if (stored != nullptr && !check_restored_exports(call.state, *stored, request)) {
       return false;
     }
     // A host sends its replay log before it reports that the export has no client.

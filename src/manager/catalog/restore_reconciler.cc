@@ -21,7 +21,7 @@ constexpr Duration kAccessReportTimeout = 3s;
 /// Returns true if `attachment` on `host` shows a change after the backup.
 bool is_newer(const pb::Attachment& attachment, const std::string& host,
               const pb::DiskRecord& disk) {
-  return has_restored_owner(disk) &&
+  return has_restored_owner(disk) && attachment.attach_epoch() >= disk.minimum_attach_epoch() &&
          (attachment.attach_epoch() > disk.attach_epoch() ||
           (attachment.attach_epoch() == disk.attach_epoch() && host == disk.host() &&
            (attachment.size_bytes() > disk.size_bytes() ||
@@ -408,6 +408,14 @@ std::optional<pb::DiskRecord> RestoreReconciler::recover_disk(const pb::Attachme
   return disk;
 }
 
+void RestoreReconciler::adopt_size(const pb::Attachment& attachment, pb::DiskRecord& disk) const {
+  if (attachment.size_bytes() > disk.size_bytes()) {
+    disk.set_size_bytes(std::min(attachment.size_bytes(), kMaxDiskBytes));
+    // The servers may lack that size, which the next restore needs.
+    disk.set_is_resized(is_upgrade_finalized(pool_.get_map()));
+  }
+}
+
 void RestoreReconciler::adopt_policy(const pb::Attachment& attachment, pb::DiskRecord& disk) const {
   *disk.mutable_rates() = attachment.policy();
   disk.mutable_rates()->DiscardUnknownFields();
@@ -534,7 +542,7 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
           }
         }
       }
-      disk->set_size_bytes(std::clamp(attachment.size_bytes(), disk->size_bytes(), kMaxDiskBytes));
+      adopt_size(attachment, *disk);
       disk->set_has_reserved_space(attachment.has_reserved_space());
       if (disk->name() == attachment.name()) {
         disk->set_restored_name_revision(attachment.revision());
@@ -559,8 +567,8 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
       }
     } else if (disk && has_lost_resize(attachment, *disk) &&
                written_names.insert(disk->name()).second) {
-      disk->set_size_bytes(std::min(attachment.size_bytes(), kMaxDiskBytes));
-      change.put_disk(*disk);
+      adopt_size(attachment, *disk);
+      disk->is_resized() ? change.put_layers(*disk) : change.put_disk(*disk);
       change.add_event(pb::EventRecord::DISK_CHANGED, manager_name_, *disk,
                        fmt::format("resized disk {} to {} bytes, as it was before the restore",
                                    disk->name(), disk->size_bytes()),

@@ -76,6 +76,8 @@ class RestoreReconciler {
   /// Returns the record of a disk that was created after the backup, or nothing.
   std::optional<pb::DiskRecord> recover_disk(const pb::Attachment& attachment,
                                              const CatalogChange& change) const;
+  /// Raises the size of `disk` to that of `attachment`.
+  void adopt_size(const pb::Attachment& attachment, pb::DiskRecord& disk) const;
   /// Gives `disk` the rates of `attachment`, and its aggregated policy if the catalog has that.
   void adopt_policy(const pb::Attachment& attachment, pb::DiskRecord& disk) const;
 

@@ -25,7 +25,8 @@ bool has_confirmed_owner(const LeaderState& state, const pb::DiskRecord& disk) {
 /// Returns true if `disk` is detached, and the restored manager has yet to revoke the attach epochs
 /// that only a lost site can have issued.
 bool has_unrevoked_epochs(const LeaderState& state, const pb::DiskRecord& disk) {
-  return disk.host().empty() && disk.attach_epoch() + 1 < disk.attach_epoch_floor() &&
+  return disk.host().empty() && has_restored_owner(disk) &&
+         disk.minimum_attach_epoch() < disk.attach_epoch_floor() &&
          is_detachment_confirmed(state, disk);
 }
 
@@ -58,9 +59,7 @@ void RestoredOwnerRenewer::plan_renewals(CatalogChange& change) const {
         state_.host_processes.has_upgraded_agent(disk.host())) {
       change.put_disk(renew_attach_epoch(disk));
     } else if (has_unrevoked_epochs(state_, disk)) {
-      pb::DiskRecord revoked = disk;
-      revoked.set_attach_epoch(disk.attach_epoch_floor() - 1);
-      change.put_disk_and_revoke(std::move(revoked), disk.attach_epoch_floor());
+      change.put_disk_and_revoke(disk, disk.attach_epoch_floor());
     }
   }
 }

@@ -40,9 +40,10 @@ void HostProcessTable::confirm_connection(const std::string& host) {
   if (latest.confirmed_number() == latest.number()) {
     return;
   }
+  const bool was_absent = is_absent_since_restore(host);
   latest.set_confirmed_number(latest.number());
   // An earlier process cannot have a write of a disk that the host gets only later.
-  if (!catalog_.get_host_disks(host).empty()) {
+  if (was_absent || !catalog_.get_host_disks(host).empty()) {
     uncommitted_hosts_.insert(host);
     commit_numbers();
   }
@@ -64,6 +65,12 @@ void HostProcessTable::commit_numbers() {
     is_committing_ = false;
     commit_numbers();
   }));
+}
+
+bool HostProcessTable::is_absent_since_restore(const std::string& host) const {
+  const Host* entry = find_value(hosts_, host);
+  return (entry != nullptr ? entry->connection.confirmed_number() : 0) <
+         make_revision(leadership_.get_leader().restore_epoch(), 0);
 }
 
 // An agent of release 0.3.0 returns no `pb::HostConnection`.

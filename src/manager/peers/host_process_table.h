@@ -18,6 +18,8 @@ class HostProcessTable {
   void handle_confirmation(const std::string& host, const pb::HostConnection& connection);
   /// Records that the process of the latest connection may serve the disks of `host`.
   void confirm_connection(const std::string& host);
+  /// Returns true if the metadata was restored, and no process of `host` has connected since.
+  bool is_absent_since_restore(const std::string& host) const;
   /// Returns true if `host` is connected, and its agent is of a later release than 0.3.0.
   bool has_upgraded_agent(const std::string& host) const;
   void set_holder_problem(const std::string& host, const std::string& problem);

@@ -6,20 +6,28 @@
 namespace flowdisk {
 namespace {
 
-/// Covers the last replies of a disk that a host releases, and the inventories after a restore.
+/// Covers the last replies of a disk that a host releases, and the reconciliation of its inventory.
 constexpr Duration kGracePeriod = 5s;
 constexpr Duration kMinBroadcastInterval = 1s;
 
 }  // namespace
 
 PolicyMemberFeed::PolicyMemberFeed(EventLoop& loop, Catalog& catalog, PeerTable& peers,
-                                   std::string secret)
+                                   const HostProcessTable& processes, std::string secret)
     : loop_(loop),
       catalog_(catalog),
       peers_(peers),
+      processes_(processes),
       secret_(std::move(secret)),
       first_update_time_(loop.now() + kGracePeriod) {
   catalog.add_observer(std::bind_front(&PolicyMemberFeed::handle_disk_changed, this));
+}
+
+void PolicyMemberFeed::handle_host_connected(const std::string& host) {
+  if (processes_.is_absent_since_restore(host) &&
+      (has_broadcast_ || broadcast_timer_.is_pending())) {
+    start_grace_period(host, "");
+  }
 }
 
 void PolicyMemberFeed::handle_server_connected(const std::string& server) {
@@ -49,10 +57,14 @@ void PolicyMemberFeed::handle_disk_changed(const pb::DiskRecord* before,
   for (const std::string& host : list_export_hosts(*before)) {
     if (after == nullptr || after->policy_name() != before->policy_name() ||
         (host != after->host() && host != after->standby_host())) {
-      grace_end_times_[host][before->policy_name()] = loop_.now() + kGracePeriod;
-      broadcast_timer_.start_no_later_than(loop_.now() + kGracePeriod);
+      start_grace_period(host, before->policy_name());
     }
   }
+}
+
+void PolicyMemberFeed::start_grace_period(const std::string& host, const std::string& policy) {
+  grace_end_times_[host][policy] = loop_.now() + kGracePeriod;
+  broadcast_timer_.start_no_later_than(loop_.now() + kGracePeriod);
 }
 
 void PolicyMemberFeed::broadcast_update() {
@@ -88,6 +100,8 @@ void PolicyMemberFeed::add_host(const std::string& host, pb::PolicyMemberUpdate&
   }
   pb::PolicyMemberUpdate::Host& entry = *update.add_hosts();
   entry.set_name(host);
+  entry.set_has_unknown_policies(policies.erase("") > 0 ||
+                                 processes_.is_absent_since_restore(host));
   for (const std::string_view policy : policies) {
     entry.add_policy_tokens(compute_policy_token(secret_, policy));
   }

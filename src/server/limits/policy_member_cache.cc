@@ -23,6 +23,7 @@ void PolicyMemberCache::handle_update(const pb::PolicyMemberUpdate& update) {
     if (const auto entry = hosts_.find(member.name()); entry != hosts_.end()) {
       Host& host = entry->second;
       host.policy_tokens = {member.policy_tokens().begin(), member.policy_tokens().end()};
+      host.has_unknown_policies = member.has_unknown_policies();
       for (Task& task : std::exchange(host.waiting_tasks, {})) {
         task();
       }
@@ -35,7 +36,8 @@ bool PolicyMemberCache::is_member(const std::string& host, const std::string& po
     return true;
   }
   const auto entry = hosts_.find(host);
-  return entry != hosts_.end() && entry->second.policy_tokens.contains(policy_token);
+  return entry != hosts_.end() &&
+         (entry->second.has_unknown_policies || entry->second.policy_tokens.contains(policy_token));
 }
 
 void PolicyMemberCache::request_update(const std::string& host, Task on_updated) {

@@ -31,6 +31,7 @@ class PolicyMemberCache {
  private:
   struct Host {
     std::set<std::string> policy_tokens;
+    bool has_unknown_policies = false;
     std::vector<Task> waiting_tasks;
     Time next_request_time;
   };

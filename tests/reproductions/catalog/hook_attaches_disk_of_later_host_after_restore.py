@@ -8,8 +8,6 @@ host, so the hook of host-0 reads and overwrites the data of host-1.
 
 --variant attached: the disk is attached to host-1 at the time of the backup.
 --variant forced: the later attachment is on host-0, and an admin ends it by force.
---variant detachment: the backup has the disk on host-0, whose hook detaches it before the servers
-have reported to the restored manager.
 --control leaves out the restore.
 """
 
@@ -19,23 +17,10 @@ from catalog_steps import (
     back_up_metadata,
     detach_disk,
     restore_metadata,
-    run_until_success,
     start_manager,
     write_blocks,
 )
 from local_pool import LocalPool, connect_nbd, get_option, read_label, run_script
-
-
-def restore_and_detach(pool, hook_config):
-    # A new agent does not remember its release of the disk.
-    pool.control("stop", "host-0")
-    pool.control("start", "host-0")
-    restore_metadata(pool)
-    pool.control("pause", *pool.servers)
-    pool.control("start", "manager-0")
-    run_until_success(pool, "disk", "detach", "payments", "--host=host-0", "--config", hook_config)
-    pool.control("resume", *pool.servers)
-    pool.wait_until_ready()
 
 
 def main(is_control):
@@ -45,11 +30,7 @@ def main(is_control):
         detach_disk(pool, "payments")
         if variant == "attached":
             pool.attach_disk("payments", "host-1")
-        if variant == "detachment":
-            pool.attach_disk("payments")
         back_up_metadata(pool)
-        if variant == "detachment":
-            detach_disk(pool, "payments")
         later_host = "host-0" if variant == "forced" else "host-1"
         write_blocks(pool.attach_disk("payments", later_host), "later", [0])
         if variant == "forced":
@@ -58,12 +39,10 @@ def main(is_control):
             detach_disk(pool, "payments")
         # The servers store a revocation within a second.
         time.sleep(2)
-        config = pool.directory / "hooks/host-0/client.toml"
-        if not is_control and variant == "detachment":
-            restore_and_detach(pool, config)
-        elif not is_control:
+        if not is_control:
             restore_metadata(pool)
             start_manager(pool)
+        config = pool.directory / "hooks/host-0/client.toml"
         result = pool.run(
             "disk", "attach", "payments", "--host=host-0", "--config", config, check=False
         )

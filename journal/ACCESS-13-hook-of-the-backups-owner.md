@@ -5,4 +5,4 @@
 - **Cause:** The hook of a host with an export needs no UUID. The servers' access reports already showed the revocation, but only the end of a scan removed that export from the record.
 - **Fix:** `check_restored_export` refuses such a hook until every server that is up has reported, and while a server shows that the export has ended.
 - **Cost:** After a restore, the hook of an attached disk waits for those reports even if its own agent has confirmed the disk.
-- **Test:** `RestoreIdentity.HookOfTheBackupsOwnerGainsNoAccessBeforeTheScansEnd`.
+- **Test:** `FormerOwnerOfTheBackup.GainsNoAccessByAnAttachment`.

@@ -22,4 +22,8 @@ A compromised host can still store more than its disk:
   The manager must record each freeze before it requests it, which 0.3.0 does not. `host_stores_more_than_its_disk.py --layers` is the expected failure.
 - Nothing is enforced before the manager's first answer, while no manager answers, or for a disk from before a metadata restore, whose writes in doubt may lie beyond its restored size.
 
-A pool version whose tokens cover the size and the highest layer would close both.
+A second look found no fix without a change of the freeze itself; nothing was built. The manager could count its freeze requests, and send that bound on the layer with the size.
+But the host causes those requests: it raises its top layer, the manager tries to seal the abandoned one, and each error that the host returns brings another request and another layer.
+A fixed bound stalls an honest disk after that many failed snapshots, because each attempt to seal needs one more layer.
+
+A fix needs a freeze that seals without raising the top layer, which an agent of 0.3.0 lacks, and so a pool version. Its tokens could then cover the size and the highest layer.

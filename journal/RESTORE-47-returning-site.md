@@ -21,6 +21,25 @@
 - **Tests:** `LostStore.ReturnsOnlyBlank`, `LostSiteOfAnySize.TakesNoDiskFromItsConfirmedOwner`, `LostSiteWithTwoDomains.*`,
   `RestoredOwner.*` and `WriteReplay.SurvivesTheNewAttachEpochOfAMetadataRestore`.
 - **Cost:** A server that was wrongly declared lost cannot return with its data. After each restore, each attached disk opens a new session once, on a host of 0.3.0 [only after its upgrade](RESTORE-59-renewal-of-an-old-agent.md). No format change for 0.3.0.
-- **Open:** A host of the lost site keeps a disk that it has attached there by force if it reaches the remaining servers before a manager has confirmed the owner
-  (`LostSite.TakesNoDiskBeforeTheFirstManagerLeads`). By reading, the same holds for a detached or migrating disk. To the servers, that attachment looks like one
-  from just before the loss, which a restore must recover. A VM that the operator has not moved away also continues without the writes that its own site acknowledged.
+
+## Before the owner is confirmed
+
+The renewal left open the time until the first leader, a disk whose owner is down or runs 0.3.0, and a detached disk. The simulator showed the first, the second without 0.3.0, and the last.
+
+- **Fix:** An attach epoch from before the restore replaces no session that the servers know as unrevoked.
+  - A server with the restored map answers such an open with `RETRY_LATER`. Unlike the refusal above, that is harmless on a server with an old fence, which goes on once it has copied the fences or read a revocation.
+  - The manager ignores such an attachment if no server has a session of it. A forced attachment waits for the servers' revocation, so this one never succeeded in the restored history.
+    An inventory with an epoch that nobody knows waits for the servers' reports, up to 3 s after the latest one.
+  - After the scans, the manager revokes all earlier epochs of a detached disk of which no server has a later session.
+- **Failed:** Raising the detached disk's `attach_epoch` instead, which changed what `disk show` prints after a restore (`RecoversLaterAttachmentsFromTheHosts*`).
+- **Cost:** One revocation for each detached disk and restore. An attachment from just before the loss, whose host had reached no server, can end instead of being recovered.
+  One that had reached only some waits for a manager. Two lookups for each open of an epoch from before a restore.
+- **Tests:** `LostSite.TakesNoDiskFromServersThatHaveTheRestoredMap`, `TakesNoDiskWhoseOwnerIsDown` and `TakesNoDetachedDisk`.
+
+## What stays open
+
+A host of the lost site keeps its disk if it opens a session before the remaining servers have read the restored map (`LostSite.TakesNoDiskBeforeTheFirstManagerLeads`, where that takes 0.4 s).
+Until then, the old etcd is the only authority that they know. They would have to delay every takeover while they cannot read etcd, so a forced attachment would wait for each server with a bad link to it.
+
+By reading, it also keeps a migrating disk, whose hosts take over without a revocation, a detached one before the scans have ended, and any if a server that is up does not report within those 3 s.
+A VM that the operator has not moved away continues without the writes that its own site acknowledged.

@@ -90,6 +90,22 @@ TEST_F(PausingMember, GetsHalfBesideABusyMember) {
             kReservation);
 }
 
+// host-0 misses the commands, and so keeps sending demands with the policy's token.
+TEST_F(PausingMember, LosesNoShareToAFormerMember) {
+  cluster.get_network().block_both_ways({"host-0", "manager-0"});
+  for (size_t index = 0; index < kMemberCount; index += 2) {
+    call_api_checked(cluster, "PUT", fmt::format("/v1/disks/disk-{}/policy", index),
+                     {{"leave_policy", true}, {"reservation", 0}});
+  }
+  cluster.run_for(7s);
+  for (const size_t index : {0, 1}) {
+    cluster.get_disks()[index]->start_workload({.queue_depth = 64, .write_share = 0});
+  }
+  cluster.run_for(1s);
+  EXPECT_GE(cluster.get_disks()[1]->measure_period(cluster.run_period(5s)).units_per_second,
+            kReservation);
+}
+
 TEST_F(PausingMember, IsUnmetAboveItsEvenShare) {
   cluster.get_network().set_machine_conditions("host-0", {.latency = {150ms, 150ms}});
   EXPECT_GT(run_rounds(1, 120ms, 12s), 2.5 * kServiceSeconds);

@@ -237,8 +237,9 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
   }
   if (message.has_policy_demands() && !connection->host_name.empty()) {
     pb::ClientMessage reply;
-    *reply.mutable_policy_demands() =
-        policy_demands_.exchange_demands(connection->host_name, message.policy_demands());
+    *reply.mutable_policy_demands() = policy_demands_.exchange_demands(
+        connection->host_name, context_.access.get_policy_members().filter_demands(
+                                   connection->host_name, message.policy_demands()));
     connection->send(MessageType::kClient, reply);
     return {};
   }

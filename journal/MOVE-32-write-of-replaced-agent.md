@@ -15,6 +15,7 @@
 - **Fix:** A connection's number is now a revision, which grows across leaders, and etcd has each host's latest confirmed one. A status report confirms a connection too, because an agent of 0.3.0 returns no number.
 - **Result:** `--new-leader` and `--released-replacement` read A, B, B in one run each. The second read A, B, A before.
 - **Cost:** One key for each host, which 0.3.0 ignores. One write for each connection of a host that has disks, in transactions of up to 127, and one more read for a new leader. No attachment waits for it.
+- **Failed:** Counting that write as a change of the metadata. A mere election in an outdated etcd then made the nodes refuse the current one (`ElectionInOutdatedEtcd.*`).
 - **Rejected, by reading:** Failing the fenced writes after each change of the leader, or after a restore. A healthy VM would get `EIO` in a migration, or at the restore's new attach epoch beside an unavailable group.
   A record on the servers: only the fence is durable, and the migration's destination replaces it.
 - **Open:** No manager learns of a second process that runs from a copy of the state directory while none leads (`--no-manager`). By reading, the record is also missing if the leader ran 0.3.0,

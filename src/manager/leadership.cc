@@ -20,8 +20,10 @@ constexpr Duration kStepDownTimeout = 5s;
 constexpr int kMaxTermCount = 16;
 
 /// Servers save their position after each change. No node acts on events or stored measurements.
+/// A host's connection is recorded without any command, also by the leader of an outdated etcd.
 bool is_change(const MetadataTransaction::Mutation& mutation) {
-  return !mutation.key.starts_with(kEventPrefix) && mutation.key != kCapacityKey;
+  return !mutation.key.starts_with(kEventPrefix) && mutation.key != kCapacityKey &&
+         !mutation.key.starts_with(kHostConnectionPrefix);
 }
 
 void append_term(pb::LeaderRecord& record) {

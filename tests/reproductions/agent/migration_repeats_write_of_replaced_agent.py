@@ -8,7 +8,7 @@ migration for the cause of its fence, gets the disk back and runs A again.
 
 --new-leader also ends the replacement and restarts the manager before the migration.
 --released-replacement does so with a replacement of release 0.3.0.
---no-manager runs the replacement from a copy of the state directory while no manager runs (MOVE-36).
+--no-manager runs it from a copy of the state directory while no manager runs (MOVE-36).
 --control leaves the migration out.
 """
 
@@ -38,7 +38,9 @@ def start_replacement(cluster, socket_directory, arguments):
         value.mkdir()
         config = re.sub(rf"(?m)^{key} = .*$", f'{key} = "{value}"', config)
     if arguments.no_manager:
-        shutil.copytree(cluster.directory / "state/host-0", cluster.root / "state", dirs_exist_ok=True)
+        shutil.copytree(
+            cluster.directory / "state/host-0", cluster.root / "state", dirs_exist_ok=True
+        )
     config_path.write_text(re.sub(r"(?m)^metrics_address = .*$", "", config))
     program = "flowdisk"
     if arguments.released_replacement:

@@ -15,11 +15,6 @@
 #include "server/device/maintenance_runner.h"
 #include "server/device/model_runner.h"
 
-#include <cstdio>
-#include <cstdlib>
-#include <map>
-#include <string>
-#define XV(n) ([] { static const double v = getenv(n) ? atof(getenv(n)) : 0; return v; }())
 namespace flowdisk {
 namespace {
 
@@ -286,18 +281,6 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   void start_job(Entry& entry, Reason reason, Time now) {
     const JobTag& tag = entry.tag;
     entry.job->is_due = reason == Reason::kDue;
-    if (XV("TRACE") > 0) {
-      static std::map<void*, std::pair<Time, std::map<std::string, double>>> all;
-      auto& [start, counts] = all[this];
-      counts[tag.job_class >= JobClass::kRebuild ? "bg" + std::to_string(int(tag.job_class)) : std::string(tag.deadline ? "R" : "G") + (tag.is_write ? "w" : "r") + (reason == Reason::kDue ? (tag.hints.skew_level ? "Skew" : tag.is_ahead ? "Ahead" : "Due") : reason == Reason::kFloor ? "Floor" : "Sur")] += tag.units;
-      if (now > start + 5s) {
-        std::string line;
-        for (auto& [k, v] : counts) line += " " + k + "=" + std::to_string(int(v / to_seconds(now - start)));
-        printf("T %p%s\n", static_cast<void*>(this), line.c_str());
-        counts.clear();
-        start = now;
-      }
-    }
     if (entry.job->is_due && entry.is_in_fair_queue) {
       gate_.get_scheduler().refund_job(tag);
     }

@@ -63,7 +63,12 @@ class ReservationClock {
   }
 
   /// Takes back the charge of a fragment that was served from the surplus.
-  void refund(Duration charged) {
+  /// With `has_late_server`, the clock keeps a lead of `kMaxCredit`. The flow would otherwise spend
+  /// the refunds of its idle servers at the late one, ahead of flows that miss their reservations.
+  void refund(Time now, Duration charged, bool has_late_server) {
+    if (has_late_server && !has_deficit() && next_deadline_ <= now + kMaxCredit) {
+      return;
+    }
     next_deadline_ -= charged;
     deficit_ -= std::min(deficit_, charged);
   }

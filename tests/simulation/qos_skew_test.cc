@@ -24,7 +24,7 @@ uint64_t find_stripe_offset(const pb::ClusterMap& map, const SimDisk& disk, Serv
 TEST(SlowSkew, SurplusOfOtherReservedDisksDoesNotFillTheServerOfTheHotStripes) {
   constexpr uint32_t kServerCount = 10;
   constexpr uint32_t kDiskCount = 22;
-  constexpr uint32_t kCoincidingCount = 8;
+  constexpr uint32_t kCoincidingCount = 10;
   constexpr uint32_t kOtherCount = kServerCount - 1;
   QosPool pool({.server_count = kServerCount, .server_capacity = 1500, .host_count = 4});
   for (uint32_t index = 0; index < kDiskCount; ++index) {

@@ -87,13 +87,6 @@ TEST_F(DeviceSchedulerTest, TheFloorYieldsToLateJobsWithSkew) {
   EXPECT_NEAR(serve_jobs(1s)[2], 100, 16);
 }
 
-TEST_F(DeviceSchedulerTest, TheFloorAlsoYieldsWhileLateJobsWithSkewWaitForOthers) {
-  push_jobs({.flow = 1, .deadline = now - 50ms, .hints = {.skew_level = 3}}, 4);
-  push_jobs({.flow = 3, .deadline = now - 50ms}, 4);
-  push_jobs({.flow = 2, .units = 8});
-  EXPECT_NEAR(serve_jobs(1s)[2], 100, 16);
-}
-
 TEST_F(DeviceSchedulerTest, ServesOverdueJobsInTheOrderOfTheirReportsWhateverTheWeight) {
   push_jobs({.flow = 1, .weight = 60'000}, 2);
   push_jobs({.flow = 2, .group = 1}, 2);

@@ -58,3 +58,45 @@ The simulator separates the causes, with `skew/zipf-writers-6` set to the shape 
 
 So the slow device is not needed for a miss, and the skew is. A quarter of each disk's writes go to one pair of servers, which gives a server's load a standard deviation of about 9% of its capacity (computed).
 A deeper queue does not help. The simulator misses less than the processes do, and that gap was not traced. Moves of groups by load and smaller stripes remain the remedies, and neither was built.
+
+## At 6324e461: most placements fit, and the surplus took their room
+
+**The limit.** For 1,000 random positions of the disks, the busiest server's load was computed with the best possible choice of each read's copy: the maximum, over all sets of servers, of the load that only that set can serve.
+It includes the split requests, but no margin, floor or background work, which take about 7%.
+
+| Share of the placements whose busiest server needs over | 90% | 93% | 97% | 100% of its device |
+| --- | --- | --- | --- | --- |
+| one server out | 59% | 26% | 9% | 4% |
+| two out | 66% | 35% | 14% | 7% |
+| recovered, while the two servers catch up and serve no reads | 96% | 54% | 22% | 9% |
+| recovered, afterwards | 26% | 9% | 2% | 1% |
+| one out; two out, with substitutes chosen by their write load (300 positions) | 6; 4% | 3; 2% | 1; 0% | 0; 0% |
+
+So **no scheduler meets every window in every run** with today's substitutes, but 15 of 24 runs missed, where the limit explains about a third.
+
+**The cause.** A closed loop is refunded each fragment that an idle server serves from the surplus. Its clock therefore stays at the present, and all its fragments for the busy server are due, although the disk is above its reservation.
+They go ahead of the disks whose hot stripe is there, which have a skew level. In one simulated run, disks got 0.90 to 1.30 times their reservation.
+
+The options ran in the simulator, with the disks of `zipf-two-slow` on ten servers, at six of the eight seeds of 1 to 28 that missed. Commit 4bfba969 has the switches.
+
+| Windows met, % | Seed 2 | 5 | 6 | 13 | 22 | 27 | Verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| before | 96.2 | 99.8 | 80.1 | 69.8 | 98.9 | 88.6 | |
+| reads avoid a server with over 93% of due work | 94.9 | 99.8 | 80.1 | 69.8 | 99.1 | 88.6 | A wrong guess: the busy server seldom reports that much. |
+| skewed jobs do not yield | 100 | 100 | 100 | 93.6 | 100 | 100 | Rejected: that rule keeps one disk's hot stripe from the others. |
+| they yield after 140 ms instead of 50 | 100 | 100 | 98.1 | 80.7 | 100 | 98.2 | Rejected: those others would wait as long. |
+| a floor of 1% for 100 ms after a late skewed job | 99.2 | 99.9 | 95.7 | 72.5 | 99.9 | 93.7 | |
+| no surplus for reserved disks beside a full server | 100 | 99.9 | 99.7 | 86.6 | 99.9 | 100 | Rejected: a small reservation would get less than none. |
+| **beside a late server, refunds leave the clock 100 ms ahead** | 100 | 99.9 | 98.8 | 94.1 | 99.9 | 99.5 | Chosen. |
+| that, and a floor of 1% while a skewed job is late | 100 | 99.9 | 100 | 97.5 | 99.9 | 99.9 | Dropped after 7081d54c: the longest stalls grew from about 3.5 to 6 s on processes. |
+
+A lead of 150 to 500 ms gained nothing more. 100 ms is within the margin of a window, so the lead cannot cause a miss by itself.
+`SlowSkew.SurplusOfOtherReservedDisksDoesNotFillTheServerOfTheHotStripes` puts ten hot stripes on one server. At three seeds it missed 157 to 424 of about 1,950 windows before, and one each now.
+
+**Cost.** The pool's utilization falls by 1 to 3 points beside such a server. With the thresholds of 0.3.0, 7081d54c also delayed the leave of a device at 60% by 1.5 to 2 s, and beyond 10 s at one seed of six.
+With the comparison of write latencies, the refunds' rule changes that time by -0.5 to +0.25 s.
+
+**What stands in the way.**
+
+- The placement. Substitutes chosen by load move no data, and would remove most of the limit. They were not built: an idle server would take up to twice its even number of groups, which the rebuild's reserve of space does not assume.
+- The catch-up (QOS-7). 21 s after the recovery, 75 and 101 of 153 groups were still catching up in two runs, and their reads all go to the other ten servers. The third row of the limit applies to the whole scored period.

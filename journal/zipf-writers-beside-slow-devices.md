@@ -72,7 +72,7 @@ It includes the split requests, but no margin, floor or background work, which t
 | recovered, afterwards | 26% | 9% | 2% | 1% |
 | one out; two out, with substitutes chosen by their write load (300 positions) | 6; 4% | 3; 2% | 1; 0% | 0; 0% |
 
-So **no scheduler meets every window in every run** with today's substitutes, but 15 of 24 runs missed, where the limit explains about a third.
+So **no scheduler meets every window in every run** with today's substitutes, but 15 of 24 runs missed, where the column of 93% predicts 8.
 
 **The cause.** A closed loop is refunded each fragment that an idle server serves from the surplus. Its clock therefore stays at the present, and all its fragments for the busy server are due, although the disk is above its reservation.
 They go ahead of the disks whose hot stripe is there, which have a skew level. In one simulated run, disks got 0.90 to 1.30 times their reservation.
@@ -90,7 +90,7 @@ The options ran in the simulator, with the disks of `zipf-two-slow` on ten serve
 | **beside a late server, refunds leave the clock 100 ms ahead** | 100 | 99.9 | 98.8 | 94.1 | 99.9 | 99.5 | Chosen. |
 | that, and a floor of 1% while a skewed job is late | 100 | 99.9 | 100 | 97.5 | 99.9 | 99.9 | Dropped after 7081d54c: the longest stalls grew from about 3.5 to 6 s on processes. |
 
-A lead of 150 to 500 ms gained nothing more. 100 ms is within the margin of a window, so the lead cannot cause a miss by itself.
+A lead of 150 to 500 ms gained nothing more. 100 ms is within the margin of a window, so the lead should cause no miss by itself (argued).
 `SlowSkew.SurplusOfOtherReservedDisksDoesNotFillTheServerOfTheHotStripes` puts ten hot stripes on one server. At three seeds it missed 157 to 424 of about 1,950 windows before, and one each now.
 
 **Cost.** The pool's utilization falls by 1 to 3 points beside such a server. With the thresholds of 0.3.0, 7081d54c also delayed the leave of a device at 60% by 1.5 to 2 s, and beyond 10 s at one seed of six.

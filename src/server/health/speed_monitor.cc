@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cmath>
 
 #include "placement/machines.h"
 #include "placement/pool_version.h"
@@ -17,10 +16,11 @@ namespace {
 
 /// A server that is late or looks slow probes in every round.
 constexpr Duration kIdleProbeInterval = 1s;
-constexpr Duration kLatencyAveragingTime = 2s;
 /// Replaces a longer `Slowness::confirmation_time` after a return to more groups, which is likely
 /// to fail. After a reduction, the backlog must drain first.
 constexpr Duration kTrialConfirmationTime = 1s;
+/// Of the capacity. Reservations hold below it.
+constexpr double kMaxReservedShare = 0.9;
 /// From this size on, the leave of a machine costs at most the tenth that admission leaves free.
 constexpr size_t kMinMachineCountForLateness = 10;
 
@@ -61,7 +61,7 @@ void SpeedMonitor::run_round() {
     has_taken_groups_ = quarters > previous;
     // The evidence was for another load.
     evidence_ = {};
-    mean_latency_seconds_ = mean_network_seconds_ = 0;
+    latency_.clear_rounds();
   }
   const std::vector<ServerId> peers = list_reference_peers();
   const bool is_slow = compare_speed(peers);
@@ -96,10 +96,6 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   const Time now = context_.loop.now();
   const Duration elapsed = now - std::exchange(comparison_time_, now);
   const Duration evidence = std::exchange(evidence_, std::max<Duration>(evidence_ - elapsed, 0s));
-  const double weight = std::min(1.0, to_seconds(elapsed) / to_seconds(kLatencyAveragingTime));
-  mean_latency_seconds_ = std::lerp(mean_latency_seconds_, get_latency(report.speed()), weight);
-  mean_network_seconds_ =
-      std::lerp(mean_network_seconds_, report.speed().network_seconds(), weight);
   // One peer could be unusually fast, and a full log holds the probes back with all other writes.
   if (peers.size() < 2 || !context_.store.can_accept(ExtentKind::kData)) {
     return false;
@@ -108,9 +104,17 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
   reports.reserve(peers.size());
   for (const ServerId peer : peers) {
     reports.push_back(&monitor_.get_peer(peer).reply.speed());
+    peer_latencies_.record_report(peer, *reports.back(), elapsed);
   }
   const pb::SpeedReport median = compute_median_speed(reports);
-  if (lacks_headroom(median)) {
+  latency_.record_round({.duration = elapsed,
+                         .latency = meter_.get_write_latency(),
+                         .peer_latency = peer_latencies_.compute_median(peers),
+                         .cpu_share = meter_.get_cpu_share(),
+                         .is_leave_cheap = is_on_trial(entry) || is_leave_cheap()},
+                        report.speed(), median);
+  has_high_latency_ &= !latency_.has_recovered();
+  if (lacks_headroom()) {
     congested_time_ = now;
   }
   if (was_device_slow_ && has_degraded_device(report.speed(), median, peak_capacity_)) {
@@ -134,14 +138,18 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
       slowness.reset();
     }
   }
-  const double probe_seconds =
-      std::max(mean_latency_seconds_, is_on_trial(entry) ? get_latency(report.speed()) : 0);
-  if (std::optional<Slowness> lateness =
-          diagnose_lateness(report.speed(), median,
-                            {probe_seconds, meter_.get_pause_wait_seconds(), meter_.get_cpu_share(),
-                             mean_network_seconds_ / std::max(mean_latency_seconds_, 1e-9)});
-      !slowness && lateness && (is_on_trial(entry) || is_leave_cheap())) {
-    slowness = std::move(lateness);
+  // In a small pool, the peers may lack the capacity for this server's reserved load.
+  const bool can_peers_take_load = is_on_trial(entry) || is_leave_cheap() ||
+                                   meter_.get_due_units() * (peers.size() + 1) <
+                                       kMaxReservedShare * median.device_capacity() * peers.size();
+  const std::optional<Slowness> lateness =
+      can_peers_take_load ? latency_.diagnose_latency(report.speed(), median) : std::nullopt;
+  if (!slowness) {
+    slowness = lateness;
+  } else if (lateness) {
+    slowness->confirmation_time =
+        std::min(slowness->confirmation_time, lateness->confirmation_time);
+    slowness->tolerable_share = lateness->tolerable_share;
   }
   if (!slowness) {
     return is_departing(entry) && is_slow_without_load(median) &&
@@ -162,6 +170,11 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
     }
     report.set_slowness(slowness->reason);
     relative_speed_ = slowness->relative_speed;
+    // A degraded device's capacity tells more than the length of its queue.
+    const bool is_capacity_known =
+        slowness->is_device && has_degraded_device(report.speed(), median, peak_capacity_);
+    tolerable_share_ = is_capacity_known ? std::nullopt : slowness->tolerable_share;
+    has_high_latency_ = lateness.has_value();
     was_device_slow_ = slowness->is_device;
     was_network_slow_ = slowness->is_network;
     was_cpu_saturated_ = is_cpu_saturated(report.speed(), median, meter_.get_cpu_share());
@@ -175,13 +188,13 @@ bool SpeedMonitor::compare_speed(const std::vector<ServerId>& peers) {
 
 bool SpeedMonitor::is_slow_without_load(const pb::SpeedReport& median) const {
   const pb::SpeedReport& own = monitor_.get_own_report().speed();
-  return is_still_slow(own, median, peak_capacity_) ||
+  return has_high_latency_ || is_still_slow(own, median, peak_capacity_) ||
          (has_frequent_pauses(own, median) && is_leave_cheap());
 }
 
-bool SpeedMonitor::lacks_headroom(const pb::SpeedReport& median) const {
+bool SpeedMonitor::lacks_headroom() const {
   // The probes look like the peers' if the same resource is saturated there too.
-  return is_congested(mean_latency_seconds_, median) ||
+  return latency_.is_congested() ||
          (was_network_slow_ && meter_.get_network_probe().get_fast_reply_time() <= slow_time_) ||
          (was_cpu_saturated_ &&
           meter_.get_cpu_share() * (served_quarters_ + 1) >= served_quarters_);

@@ -29,6 +29,9 @@ void ReturnSchedule::update_state() {
                    100 * quarters / kAllQuarters, context_.maps.get_map().epoch());
     }
     failure_count_ += has_returned_ && quarters < served_quarters_ ? 1 : 0;
+    if (has_returned_ && quarters > served_quarters_) {
+      failure_count_ = std::min(failure_count_, 1);  // The previous return has held.
+    }
     has_returned_ = is_slow && quarters > served_quarters_;
     served_quarters_ = quarters;
     change_time_ = context_.loop.now();
@@ -52,11 +55,16 @@ uint32_t ReturnSchedule::choose_fewer_quarters() const {
   if (served_quarters_ == 0 || (served_quarters_ == kAllQuarters && !speed_.is_leave_cheap())) {
     return 0;
   }
+  // After a return, the previous groups are known to fit.
+  if (served_quarters_ < kAllQuarters && has_returned_) {
+    return served_quarters_ - 1;
+  }
+  if (const std::optional<double> share = speed_.get_tolerable_share()) {
+    return std::min<double>(served_quarters_ - 1, *share * served_quarters_);
+  }
   const double speed = speed_.get_relative_speed();
-  // On trial, the throughput understates the speed. After a return, the previous groups are known
-  // to fit.
-  if (served_quarters_ < kAllQuarters &&
-      (has_returned_ || (speed > 0 && !speed_.has_device_collapsed()))) {
+  // On trial, the throughput understates the speed.
+  if (served_quarters_ < kAllQuarters && speed > 0 && !speed_.has_device_collapsed()) {
     return served_quarters_ - 1;
   }
   return speed < kMinServingSpeed

@@ -5,11 +5,13 @@
 - **Cause:** The manager accepted a log from `previous_host` for as long as the record named it. A rollback copies that field to its successor, which the host never had.
 - **Fix:** `HandoverWindow` opens when a host loses a disk, and closes once the pool has been settled for 5 to 10 s. By then a host that reaches the manager has sent its log, and has nothing to add.
   One etcd key has the revision up to which the windows are closed, so that a new leader does not open them again. `disk recover` now keeps `previous_host`: without it, a late log of an honest host was dropped.
-- **Tests:** `ReleasedWriteTableTest.Stores*`.
+- **Second fix:** A `RELEASED` status follows the host's whole log, so the leader takes no record from that host afterwards. A later batch can only mark the earlier ones as at risk, which keeps them in etcd.
+  That became possible with [STALE-37](STALE-37-late-replay-log.md): the log no longer depends on its repetition. A host whose log has exceeded its limit in the manager keeps its window.
+- **Tests:** `ReleasedWriteTableTest.Stores*`, `ConfirmedRelease.*` and `DetachedLog.StaysInEtcdOnceItIsAtRisk`.
 
 ## Options
 
-Only the last was built.
+Only the last was built at first.
 
 | Option | Why not |
 | --- | --- |
@@ -21,9 +23,10 @@ Only the last was built.
 
 ## What remains
 
-A log has no proof, so a compromised former owner can erase the disk while its window is open: for 5 to 10 s, and for as long as a group is degraded or unchecked, or a server cannot write to etcd.
+A log has no proof. A compromised former owner that has not confirmed its release to the present leader can therefore erase the disk while its window is open: for 5 to 10 s, and for as long as a group is degraded or unchecked, or a server cannot write to etcd.
 A new leader also opens the windows of the records that changed in the last 10 s of its predecessor, and of all records at the first election after the upgrade or a metadata restore.
-A proof needs servers that sign their acknowledgements.
+A proof needs servers that sign their acknowledgements. A refusal of every unconfirmed host's log would be within D4, but would turn reads that now wait into stale ones.
+`ReleasedWriteTableTest.StoresNoBatchOfAHostThatHasBeenFenced` is the expected failure.
 
 ## Cost
 

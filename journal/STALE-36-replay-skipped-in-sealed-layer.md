@@ -6,7 +6,7 @@ Found by the test of the fix of [ACCESS-2](ACCESS-2-replay-into-sealed-layer.md)
 - **Symptom:** Server B crashed just after acknowledged writes, and a snapshot was taken. B's partner crashed during the rebuild, and B returned from an image. The disk read 5 to 8 of 24 blocks as older data. Release 0.3.0 waited.
 - **Cause:** Every member skipped a replayed write in a sealed layer, and answered `OK`. That assumed that each seal follows the replay. A host of 0.3.0 does not wait for it, and a server seals a detached disk without a log that is still on its former host.
 - **Fix:** Every member applies the write, as in 0.3.0, after the checks of the session and the group.
-- **Cost:** ACCESS-2 is open. No format or message changes.
+- **Cost:** [ACCESS-2](ACCESS-2-replay-into-sealed-layer.md) was open again, until the manager recorded which seals follow every replay. No format or message changes.
 - **Tests:** `ReplayAfterSeal.*`. All four read older data with the skip.
 
 | Rejected | Why |

@@ -110,6 +110,7 @@ std::optional<uint64_t> find_frozen_size(const pb::LayerState& state, uint32_t l
 
 void merge_layer_table(pb::LayerTable& target, const pb::LayerTable& source) {
   target.set_sealed_layer(raise_layer(target.sealed_layer(), source.sealed_layer()));
+  target.set_replayed_layer(raise_layer(target.replayed_layer(), source.replayed_layer()));
   for (const pb::LayerInterval& interval : source.released()) {
     if (interval.first() <= interval.last() && interval.last() <= kMaxLayer) {
       release_layers(target, static_cast<LayerId>(interval.first()),

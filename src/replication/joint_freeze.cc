@@ -1,5 +1,7 @@
 #include "replication/joint_freeze.h"
 
+#include "base/safety_rule.h"
+
 namespace flowdisk {
 namespace {
 
@@ -64,6 +66,7 @@ void JointFreeze::send_reply() {
     for (const std::optional<LayerId>& layer : layers_) {
       reply.add_layers(layer.value_or(0));
     }
+    reply.set_follows_replays(is_enforced(SafetyRule::kReplayToSubstitutes));
   } else {
     reply.set_error(problem_);
   }

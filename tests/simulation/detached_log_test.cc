@@ -120,6 +120,36 @@ TEST_F(DetachedLog, ProtectsASnapshotAfterAForcedDetachmentThatTheHostAnswers) {
   expect_no_older_data("vm@b");
 }
 
+// The seal precedes the replay, so the servers must still apply it in the sealed layer (STALE-36).
+TEST_F(DetachedLog, OfASilentHostReachesTheLayerOfAnEarlierSnapshot) {
+  pool.get_host(0).crash();
+  // No server can confirm the revocation, so the reply would take seconds.
+  pool.start_request("disks/vm/detach", {{"force", true}});
+  ASSERT_TRUE(pool.wait_until([&] { return pool.get_json("disks/vm").at("host").is_null(); }));
+  crash_server_host_and_leader();
+  pool.take_snapshot("vm@b");
+  pool.get_host(0).start();
+  pool.run_for(3s);
+  expect_no_older_data("vm");
+}
+
+TEST_F(DetachedLog, StaysInEtcdOnceItIsAtRisk) {
+  pool.detach_export("vm");
+  server.crash();
+  pool.run_for(2s);
+  pool.get_host(0).crash();
+  for (ServerNode* node : pool.get_servers()) {
+    node->frame_filter = nullptr;
+  }
+  pool.get_network().heal_all();
+  pool.get_network().reset_connections({});
+  pool.find_leader()->restart();
+  pool.run_for(10s);
+  ASSERT_TRUE(pool.wait_until_replicated());
+  pool.run_for(20s);
+  EXPECT_EQ(count_stored_batches(), 1);
+}
+
 TEST_F(DetachedLog, LeavesEtcdOnceThePoolHasBeenSettled) {
   pool.detach_export("vm");
   pool.get_host(0).crash();

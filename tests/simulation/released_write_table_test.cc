@@ -10,13 +10,20 @@
 namespace flowdisk::sim {
 namespace {
 
-/// The disk was detached from host 0, and no agent runs.
+/// The disk was detached from host 0, whose release has not reached the manager. No agent runs.
 class ReleasedWriteTableTest : public testing::Test {
  protected:
   void SetUp() override {
     cluster.get_network().heal_all();
     cluster.disk.get_client().close();
     cluster.run_for(3s);
+    cluster.get_host(0).frame_filter = [this](const Identity&, const Frame& frame) {
+      pb::ControlMessage message;
+      return !confirms_release && frame.type == MessageType::kControl && frame.parse(message) &&
+                     !message.attachment_update().removed_disks().empty()
+                 ? kDropFrame
+                 : kDeliverFrame;
+    };
     ASSERT_EQ(cluster.call_api("POST", "/v1/disks/disk-0/detach").status, 200);
     for (HostNode* host : cluster.get_hosts()) {
       host->crash();
@@ -53,9 +60,28 @@ class ReleasedWriteTableTest : public testing::Test {
     return cluster.get_metadata().read_now({prefix, prefix + '~'}).size();
   }
 
+  bool confirms_release = false;
   SingleGroupCluster cluster;
   DiskId disk_id = cluster.disk.get_id();
 };
+
+/// Host 0 has confirmed its release instead.
+class ConfirmedRelease : public ReleasedWriteTableTest {
+ protected:
+  ConfirmedRelease() { confirms_release = true; }
+};
+
+TEST_F(ConfirmedRelease, EndsTheHandoverAtOnce) {
+  EXPECT_EQ(send_batches("host-0", 1), 1);
+  EXPECT_EQ(count_stored_batches(), 0);
+}
+
+TEST_F(ConfirmedRelease, EndsTheHandoverWhileThePoolIsNotSettled) {
+  cluster.crash_all_servers();
+  cluster.run_for(30s);
+  EXPECT_EQ(send_batches("host-0", 1), 1);
+  EXPECT_EQ(count_stored_batches(), 0);
+}
 
 TEST_F(ReleasedWriteTableTest, StoresNoBatchOfAnotherHostOrOfAnInvalidSize) {
   EXPECT_EQ(send_batches("host-1", 1), 1);

@@ -1,4 +1,5 @@
 // A host that survives reveals the rollback of a store that no recorded position reveals.
+#include "base/safety_rule.h"
 #include "placement/merge.h"
 #include "protocol/channel.h"
 #include "protocol/session_codec.h"
@@ -665,7 +666,32 @@ TEST_F(RawReplay, IntoASealedLayerChangesNothing) {
   ASSERT_EQ(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}}).status, 201);
   cluster.run_for(2s);
   EXPECT_EQ(send_replay(), pb::OpenReply::OK);
+  expect_unchanged_store();
+}
+
+TEST_F(RawReplay, IntoALayerThatRelease030HasSealedChangesNothing) {
+  cluster.get_network().heal_all();
+  cluster.run_for(3s);
+  removed_safety_rules = uint64_t{1} << std::to_underlying(SafetyRule::kReplayToSubstitutes);
+  const ApiResult result = cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}});
+  removed_safety_rules = 0;
+  ASSERT_EQ(result.status, 201);
+  cluster.run_for(2s);
+  EXPECT_EQ(send_replay(), pb::OpenReply::OK);
   expect_unless_open_bug("ACCESS-2", list_extents().size(), testing::Eq(0));
+}
+
+TEST_F(RawReplay, IntoTheLayerOfAnEarlierSnapshotChangesNothingAfterTheNextOne) {
+  cluster.get_network().heal_all();
+  cluster.run_for(3s);
+  removed_safety_rules = uint64_t{1} << std::to_underlying(SafetyRule::kReplayToSubstitutes);
+  const ApiResult result = cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}});
+  removed_safety_rules = 0;
+  ASSERT_EQ(result.status, 201);
+  ASSERT_EQ(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@b"}}}).status, 201);
+  cluster.run_for(2s);
+  EXPECT_EQ(send_replay(), pb::OpenReply::OK);
+  expect_unchanged_store();
 }
 
 TEST_F(RawReplay, IntoASealedLayerOfAnUncheckedStoreChangesNothing) {
@@ -679,7 +705,7 @@ TEST_F(RawReplay, IntoASealedLayerOfAnUncheckedStoreChangesNothing) {
   ASSERT_TRUE(cluster.get_map().groups(0).needs_tombstones());
   request.mutable_replay()->set_group_epoch(cluster.get_map().groups(0).epoch());
   ASSERT_EQ(send_replay(), pb::OpenReply::OK);
-  expect_unless_open_bug("ACCESS-2", list_extents().size(), testing::Eq(0));
+  expect_unchanged_store();
 }
 
 TEST_F(RawReplay, OfASnapshotsReaderIsRefused) {

@@ -297,6 +297,7 @@ void AttachmentFeed::handle_report(const std::string& host,
   for (const pb::AttachmentStatus& status : report.statuses()) {
     if (status.ByteSizeLong() <= kMaxStatusBytes) {
       limit_windows_.handle_status(host, status);
+      released_writes_.handle_status(host, status);
       handle_status(host, status);
     }
   }

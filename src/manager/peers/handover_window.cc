@@ -24,7 +24,7 @@ HandoverWindow::HandoverWindow(EventLoop& loop, Leadership& leadership, Catalog&
   for (const auto* disks : {&catalog.get_disks(), &catalog.get_deleted_disks()}) {
     for (const pb::DiskRecord& disk : std::views::values(*disks)) {
       if (!disk.previous_host().empty() && disk.revision() > closed_revision) {
-        current_.losses.emplace(disk.id(), disk.previous_host());
+        windows_[{disk.id(), disk.previous_host()}] = {track_period()};
         current_.max_revision = std::max(current_.max_revision, disk.revision());
       }
     }
@@ -37,7 +37,7 @@ void HandoverWindow::handle_change(const pb::DiskRecord* before, const pb::DiskR
   if (before != nullptr) {
     for (const std::string& host : list_export_hosts(*before)) {
       if (after == nullptr || (host != after->host() && host != after->standby_host())) {
-        current_.losses.emplace(before->id(), host);
+        windows_[{before->id(), host}] = {track_period(), before->attach_epoch()};
       }
     }
   }
@@ -47,6 +47,26 @@ void HandoverWindow::handle_change(const pb::DiskRecord* before, const pb::DiskR
   if (!current_.is_empty() && !tick_timer_.is_pending()) {
     tick_timer_.start_after(kTickInterval);
   }
+}
+
+std::vector<std::string> HandoverWindow::list_hosts(DiskId disk) const {
+  std::vector<std::string> hosts;
+  for (auto entry = windows_.lower_bound({disk, ""});
+       entry != windows_.end() && entry->first.first == disk; ++entry) {
+    hosts.push_back(entry->first.second);
+  }
+  return hosts;
+}
+
+void HandoverWindow::handle_release(DiskId disk, const std::string& host, uint32_t attach_epoch) {
+  if (const auto entry = windows_.find({disk, host}); entry != windows_.end()) {
+    entry->second.is_released |= attach_epoch >= entry->second.attach_epoch;
+  }
+}
+
+bool HandoverWindow::is_released(DiskId disk, const std::string& host) const {
+  const auto entry = windows_.find({disk, host});
+  return entry != windows_.end() && entry->second.is_released;
 }
 
 uint64_t HandoverWindow::track_period() {
@@ -83,6 +103,8 @@ void HandoverWindow::handle_tick() {
 
 void HandoverWindow::close_previous_period() {
   ++period_number_;
+  absl::erase_if(
+      windows_, [this](const auto& entry) { return is_period_closed(entry.second.period_number); });
   const uint64_t revision = std::exchange(previous_, std::exchange(current_, {})).max_revision;
   if (revision > closed_revision_) {
     closed_revision_ = revision;

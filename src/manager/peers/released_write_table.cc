@@ -55,6 +55,50 @@ bool ReleasedWriteTable::may_hand_over(const pb::DiskRecord& disk, const std::st
   return host == disk.host() || host == disk.standby_host() || window_.is_open(disk.id(), host);
 }
 
+bool ReleasedWriteTable::has_handed_over(const pb::DiskRecord& disk,
+                                         const std::string& host) const {
+  return host != disk.host() && host != disk.standby_host() &&
+         window_.is_released(disk.id(), host) && !truncated_logs_.contains({disk.id(), host});
+}
+
+void ReleasedWriteTable::handle_status(const std::string& host,
+                                       const pb::AttachmentStatus& status) {
+  if (status.state() == pb::AttachmentStatus::RELEASED) {
+    window_.handle_release(status.disk(), host, status.attach_epoch());
+  }
+}
+
+bool ReleasedWriteTable::has_every_log(const pb::DiskRecord& disk) const {
+  return std::ranges::all_of(window_.list_hosts(disk.id()), [&](const std::string& host) {
+    // The owner's session replays that host's own log.
+    return host == disk.host() || has_handed_over(disk, host);
+  });
+}
+
+void ReleasedWriteTable::mark_batches_at_risk(const std::string& host, Key key) {
+  bool is_stored = true;
+  for (auto entry = batches_.lower_bound({key.first, 0});
+       entry != batches_.end() && entry->first.first == key.first; ++entry) {
+    Batch& batch = entry->second;
+    if (batch.message.source_host() != host) {
+      continue;
+    }
+    is_stored &= batch.is_stored;
+    if (!batch.message.is_at_risk() &&
+        (batch.needs_storage ||
+         stored_bytes_ + get_charged_bytes(batch.message) <= kMaxStoredLogBytes)) {
+      batch.message.set_is_at_risk(true);
+      provisional_periods_.erase(entry->first);
+      set_needs_storage(*entry, true);
+      dirty_keys_.insert(entry->first);
+      commit_timer_.start_soon();
+    }
+  }
+  if (is_stored) {
+    send_acknowledgement(host, key);
+  }
+}
+
 bool ReleasedWriteTable::is_log_durable(DiskId disk) const {
   for (auto entry = batches_.lower_bound({disk, 0});
        entry != batches_.end() && entry->first.first == disk; ++entry) {
@@ -168,6 +212,13 @@ Result<> ReleasedWriteTable::add_batch(const std::string& host, const pb::Releas
     send_acknowledgement(host, key);
     return {};
   }
+  if (has_handed_over(*disk, host)) {
+    // An honest host only repeats writes, so no record of `message` is needed.
+    if (message.is_at_risk()) {
+      mark_batches_at_risk(host, key);
+    }
+    return {};
+  }
   pb::ReleasedWrites added = message;
   added.set_source_host(host);
   if (const auto entry = batches_.find(key); entry != batches_.end()) {
@@ -183,6 +234,7 @@ Result<> ReleasedWriteTable::add_batch(const std::string& host, const pb::Releas
   if (!reserve_bytes(host, bytes)) {
     spdlog::warn("ignoring released writes of disk {}: those of host {} exceed {} bytes",
                  disk->name(), host, kMaxReleasedHostBytes);
+    truncated_logs_.emplace(disk->id(), host);
     return {};
   }
   if (added.is_at_risk() && stored_bytes_ + bytes > kMaxStoredLogBytes) {
@@ -215,6 +267,7 @@ bool ReleasedWriteTable::reserve_bytes(const std::string& host, size_t bytes) {
     if (get_eviction_time(*oldest) == Time::max()) {
       return false;
     }
+    truncated_logs_.emplace(oldest->first.first, host);
     erase_batch(oldest);
   }
   return true;

@@ -22,6 +22,10 @@ class ReleasedWriteTable {
 
   /// Fails if `message` is malformed.
   Result<> add_batch(const std::string& host, const pb::ReleasedWrites& message);
+  /// Every `RELEASED` status follows the host's whole log of that disk.
+  void handle_status(const std::string& host, const pb::AttachmentStatus& status);
+  /// Returns false while a host that has lost `disk` may still add writes to its log.
+  bool has_every_log(const pb::DiskRecord& disk) const;
   /// Returns false while a batch of `disk` has yet to reach etcd or the next owner.
   bool is_log_durable(DiskId disk) const;
   /// Fails if the server `name` is down, and may have the only copy of a write that waits for its
@@ -49,6 +53,10 @@ class ReleasedWriteTable {
   /// Includes the deleted disks, because they can be recovered.
   const pb::DiskRecord* find_disk(DiskId id) const;
   bool may_hand_over(const pb::DiskRecord& disk, const std::string& host) const;
+  /// Returns true if `host` has lost `disk`, and this table has had its whole log.
+  bool has_handed_over(const pb::DiskRecord& disk, const std::string& host) const;
+  /// Marks the batches of `host` as at risk, which then replace its unknown batch at `key`.
+  void mark_batches_at_risk(const std::string& host, Key key);
   /// These two take over the batches that servers have stored for a host without a manager.
   void list_stored_keys();
   void adopt_batches(std::vector<MetadataEntry> keys);
@@ -73,6 +81,8 @@ class ReleasedWriteTable {
   PeerTable& peers_;
   HandoverWindow& window_;
   BatchMap batches_;
+  /// The disk and the source of each batch that has exceeded the limit of its host.
+  std::set<std::pair<DiskId, std::string>> truncated_logs_;
   /// By source host.
   NameMap<size_t> host_bytes_;
   /// The result of `HandoverWindow::track_period` for each provisional batch.

@@ -33,6 +33,8 @@ struct SnapshotCreator::Entry {
   uint64_t size_bytes = 0;
   /// Of the latest request, if that went to a server. Otherwise 0.
   uint32_t sealer_attach_epoch = 0;
+  /// The session of the latest request has every logged write, and replays them before its seal.
+  bool is_replayed = false;
 };
 
 struct SnapshotCreator::Creation {
@@ -242,9 +244,8 @@ void SnapshotCreator::send_request(Creation& creation, Identity peer, std::span<
     entry->size_bytes = disk.size_bytes();
     pb::Attachment& session = *request.add_disks() = state_.feed.describe_session(disk, peer.name);
     session.set_size_bytes(disk.size_bytes());
-    if (peer.role == Role::kServer) {
-      state_.released_writes.send_batches(disk, peer, /*repeats_sent=*/true);
-    }
+    entry->is_replayed = state_.released_writes.has_every_log(disk);
+    state_.released_writes.send_batches(disk, peer, /*repeats_sent=*/peer.role == Role::kServer);
   }
   if (creation.problem.empty()) {
     creation.problem = fmt::format("{} has not answered", peer.name);
@@ -278,6 +279,7 @@ void SnapshotCreator::finish_request(const Request& request, const pb::FreezeRep
   const bool is_frozen = std::cmp_equal(reply.layers_size(), request.entries.size());
   for (int index = 0; Entry * entry : request.entries) {
     entry->is_requested = false;
+    entry->is_replayed &= reply.follows_replays();
     entry->layer = is_frozen ? std::optional(reply.layers(index++)) : std::nullopt;
   }
   --creation.request_count;
@@ -355,6 +357,9 @@ Result<> SnapshotCreator::plan_snapshots(Creation& creation, CatalogChange& chan
       disk.set_sealed_attach_epoch(entry.sealer_attach_epoch);
     }
     disk.mutable_layers()->set_sealed_layer(layer + 1);
+    if (entry.is_replayed) {
+      disk.mutable_layers()->set_replayed_layer(layer + 1);
+    }
     if (entry.name.name.empty()) {
       change.put_layers(std::move(disk));
       continue;

@@ -153,7 +153,8 @@ Result<> answer_replay(const ServerContext& context,
                             move_to_unsealed_layer(context, write.disk, part));
     }
     return status == IoStatus::kOk &&
-           apply_replayed_write(context, request.replay().group(), write);
+           (get_layer(part) < context.access.get_layers().get_table(write.disk).replayed_layer() ||
+            apply_replayed_write(context, request.replay().group(), write));
   };
   check_pinned_parts(
       context, {.job_class = JobClass::kRebuild}, connection, std::move(ranges),

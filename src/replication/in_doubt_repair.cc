@@ -35,6 +35,12 @@ void InDoubtRepair::repair_group(GroupId group, const std::vector<ByteRange>& ra
   start_steps();
 }
 
+void InDoubtRepair::rewrite_range(GroupId group, ByteRange range, Buffer data) {
+  const Operation rewrite = data.empty() ? Operation::kZero : Operation::kWrite;
+  add_step(rewrite, group, range, std::move(data));
+  start_steps();
+}
+
 void InDoubtRepair::add_step(Operation operation, GroupId group, ByteRange range, Buffer data) {
   if (range.length > 0) {
     add_step({operation, {group, range}, std::move(data)});
@@ -85,8 +91,7 @@ void InDoubtRepair::finish_step(Step step, IoResult result, Buffer data) {
       deferred_.add_sector(group, strip_layer(range).offset, get_layer(range));
     }
   } else if (result == IoResult::kOk && step.operation == Operation::kRead) {
-    const Operation rewrite = data.empty() ? Operation::kZero : Operation::kWrite;
-    add_step(rewrite, group, range, std::move(data));
+    rewrite_range(group, range, std::move(data));
   } else if (result == IoResult::kOk && step.operation == Operation::kBlockStatus) {
     finish_block_status(std::move(step), data);
   }

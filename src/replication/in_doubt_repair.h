@@ -21,6 +21,9 @@ class InDoubtRepair {
 
   /// `ranges` are layered and disjoint.
   void repair_group(GroupId group, const std::vector<ByteRange>& ranges);
+  /// Writes `data`, or zeros if it is empty, to the layered `range` as a part of the group's
+  /// repair.
+  void rewrite_range(GroupId group, ByteRange range, Buffer data);
 
  private:
   struct Step {

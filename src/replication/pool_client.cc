@@ -185,6 +185,12 @@ class ReplicatedPoolClient final : public PoolClient, private ServerLink::Observ
     }
   }
 
+  void handle_late_write(const pb::LateWrite& write) override {
+    for (ReplicatedSession* session : sessions_) {
+      session->handle_late_write(write);
+    }
+  }
+
   void handle_route_change() override {
     forwarders_.handle_route_change();
     for (ReplicatedSession* session : sessions_) {

@@ -1,5 +1,7 @@
 #include "replication/replicated_session.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 
@@ -52,6 +54,11 @@ void ReplicatedSession::submit(Fragment fragment) {
 }
 
 void ReplicatedSession::send_fragment(Fragment fragment) {
+  if (fragment.operation == Operation::kBlockStatus) {
+    // The allocation map answers the rest of that request, in any group.
+    late_writes_.stop();
+  }
+  late_writes_.record_access(fragment.location);
   if (deferred_repair_->overlaps(fragment.location)) {
     if (fragment.operation == Operation::kRead) {
       return deferred_repair_->repair_before_read(
@@ -199,7 +206,36 @@ void ReplicatedSession::handle_map() {
   if (sealer_) {
     sealer_->handle_map();
   }
+  late_writes_.handle_map(*pool_.map);
   replicator_->handle_map();
+}
+
+void ReplicatedSession::handle_late_write(const pb::LateWrite& write) {
+  const GroupId group = write.group();
+  const ByteRange range{write.offset(), write.length()};
+  // A replay may have a later write of the same sectors, and a snapshot has read the lower layers.
+  if (write.disk() != options_.disk || is_fenced_ || !is_group_ready(group) ||
+      replicator_->is_replaying() || get_layer(range) != replicator_->get_top_layer() ||
+      (!write.data().empty() && write.data().size() != range.length)) {
+    return;
+  }
+  const Buffer data = Buffer::copy_from(std::as_bytes(std::span(write.data())));
+  const ByteRange plain_range = strip_layer(range);
+  for (const ByteRange part :
+       late_writes_.list_unaccessed_ranges({group, plain_range}, decode_session(write.session()))) {
+    spdlog::info(
+        "rewriting {} bytes of disk {:x} at offset {} of group {}, which only a returning "
+        "server had",
+        part.length, options_.disk, part.offset, group);
+    late_writes_.record_access({group, part});
+    std::vector<ByteRange>& unrepaired = unrepaired_ranges_[group];
+    unrepaired.push_back(part);
+    unrepaired = merge_ranges(std::move(unrepaired));
+    allocation_map_.set_repairing(group, true);
+    repair_->rewrite_range(
+        group, move_to_layer(part, get_layer(range)),
+        data.empty() ? Buffer() : data.slice(part.offset - plain_range.offset, part.length));
+  }
 }
 
 pb::OpenRequest ReplicatedSession::create_open_request() const {
@@ -244,6 +280,7 @@ void ReplicatedSession::open_groups() {
   unrepaired_ranges_.clear();
   exclusive_group_count_ = 0;
   allocation_map_.clear();
+  late_writes_ = {};
   const LayerId top_layer = replicator_ ? replicator_->get_top_layer() : options_.first_layer;
   replicator_.emplace(
       pool_, options_.disk, session_, options_.renewed_attach_epoch, allocation_map_, change_map_,
@@ -285,6 +322,9 @@ void ReplicatedSession::handle_opened(ServerId server, const pb::OpenReply& repl
   sealed_layer_ =
       std::max<LayerId>(sealed_layer_, std::min<uint32_t>(reply.sealed_layer(), top_layer));
   const Session previous_fence = decode_session(reply.fence());
+  if (previous_fence != session_) {
+    late_writes_.record_previous_fence(server, reply.map_epoch(), previous_fence);
+  }
   replicator_->owe_watermark(server);
   replicator_->start_replays();
   if (previous_fence != session_ && previous_fence.attach_epoch == session_.attach_epoch &&
@@ -347,6 +387,7 @@ void ReplicatedSession::repair_exclusive_groups() {
 void ReplicatedSession::repair_group(const FencedGroup& fenced) {
   std::vector<ByteRange> ranges;
   std::vector<ByteRange> plain_ranges;
+  late_writes_.start_group(*pool_.map, fenced.group);
   for (ByteRange rest : fenced.in_doubt_ranges) {
     while (rest.length > 0) {
       const ByteRange range{rest.offset,
@@ -355,6 +396,7 @@ void ReplicatedSession::repair_group(const FencedGroup& fenced) {
       if (get_layer(range) >= sealed_layer_) {
         ranges.push_back(range);
         plain_ranges.push_back(strip_layer(range));
+        late_writes_.record_access({fenced.group, strip_layer(range)});
       }
     }
   }

@@ -8,6 +8,7 @@
 
 #include "protocol/layer_table.h"
 #include "replication/in_doubt_repair.h"
+#include "replication/late_write_filter.h"
 #include "replication/layer_sealer.h"
 #include "replication/session_opener.h"
 #include "replication/space_gate.h"
@@ -52,6 +53,8 @@ class ReplicatedSession final : public DiskSession {
   }
 
   void handle_map();
+  /// Ignores a write of another disk.
+  void handle_late_write(const pb::LateWrite& write);
   /// Returns null before the map is known.
   Replicator* get_replicator() { return replicator_ ? &*replicator_ : nullptr; }
 
@@ -95,6 +98,7 @@ class ReplicatedSession final : public DiskSession {
   /// Empty once the session is fenced.
   std::optional<DeferredRepair> deferred_repair_;
   std::optional<InDoubtRepair> repair_;
+  LateWriteFilter late_writes_;
   std::optional<SessionOpener> opener_;
   /// The lower layers need no repair.
   LayerId sealed_layer_ = options_.first_layer;

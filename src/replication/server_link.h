@@ -39,6 +39,7 @@ class ServerLink {
     virtual Result<> handle_map_reply(const pb::MapReply& reply) = 0;
     virtual void handle_policy_demands(const pb::PolicyDemands& demands) = 0;
     virtual void handle_ledger_message(ServerId server, const pb::LedgerMessage& message) = 0;
+    virtual void handle_late_write(const pb::LateWrite& write) = 0;
     /// `ServerState::route` has changed.
     virtual void handle_route_change() = 0;
     /// `send_message` uses another route from now on. Earlier messages may have been lost.

@@ -45,6 +45,32 @@ TEST_F(WriteInDoubtOnLatePartner, SurvivesASessionThatHasNotReadIt) {
   host.start();
   ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
   ASSERT_NO_FATAL_FAILURE(start_partner());
+  cluster.crash_and_evict(0);
+  EXPECT_TRUE(cluster.disk.read_range({0, kHole.end()}));
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  EXPECT_THAT(list_events(), Not(HasSubstr(kDiscardEvent)));
+}
+
+TEST_F(WriteInDoubtOnLatePartner, SurvivesInTheSectorsThatTheSessionHasNotOverwritten) {
+  host.start();
+  ASSERT_TRUE(cluster.disk.write_range({2 * kSectorBytes, kSectorBytes}));
+  ASSERT_NO_FATAL_FAILURE(start_partner());
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST_F(WriteInDoubtOnLatePartner, SurvivesAForcedAttachment) {
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  ASSERT_NO_FATAL_FAILURE(start_partner());
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+TEST_F(WriteInDoubtOnLatePartner, SurvivesTwoSessionsThatHaveNotReadIt) {
+  host.start();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  host.restart();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  ASSERT_NO_FATAL_FAILURE(start_partner());
   EXPECT_THAT(list_events(), HasSubstr(kDiscardEvent));
   ASSERT_TRUE(cluster.read_block());
   expect_unless_open_bug("STALE-32", cluster.list_safety_violations(), IsEmpty());
@@ -56,6 +82,68 @@ TEST_F(WriteInDoubtOnLatePartner, IsNeverReadAsOlderData) {
   ASSERT_NO_FATAL_FAILURE(start_partner());
   EXPECT_THAT(list_events(), HasSubstr(kDiscardEvent));
   expect_unless_open_bug("STALE-33", cluster.list_safety_violations(), IsEmpty());
+}
+
+TEST_F(ReplayTransfer, TrimInDoubtOnALatePartnerSurvivesASessionThatHasNotReadIt) {
+  ASSERT_TRUE(cluster.disk.get_client().execute_request(check::RequestType::kZero, kBlock));
+  host.crash(CrashKind::kPowerLoss);
+  roll_back_without_partner();
+  host.start();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  cluster.get_server(0).start();
+  cluster.run_for(20s);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+/// After a plain power loss, only server 0 has a write that was never acknowledged. Host 1 owns the
+/// disk. The write must not take effect in a sector that has been read without it.
+class UnacknowledgedWriteOnLatePartner : public ReplayTransfer {
+ protected:
+  void SetUp() override {
+    ReplayTransfer::SetUp();
+    cluster.leave_write_in_doubt(0);
+    image = server.device.get_durable_image();
+    roll_back_without_partner();
+    ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+    ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  }
+
+  void expect_consistent_reads_with_partner() {
+    cluster.get_server(0).start();
+    cluster.run_for(20s);
+    EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+  }
+};
+
+TEST_F(UnacknowledgedWriteOnLatePartner, DoesNotFollowAReadOfSomeSectors) {
+  ASSERT_TRUE(cluster.disk.read_range({kSectorBytes, kSectorBytes}));
+  ASSERT_TRUE(cluster.disk.read_range({4 * kSectorBytes, 2 * kSectorBytes}));
+  expect_consistent_reads_with_partner();
+}
+
+TEST_F(UnacknowledgedWriteOnLatePartner, DoesNotFollowAReadOfAnEarlierSession) {
+  ASSERT_TRUE(cluster.read_block());
+  cluster.get_host(1).restart();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  expect_consistent_reads_with_partner();
+}
+
+TEST_F(UnacknowledgedWriteOnLatePartner, DoesNotFollowAReadDuringItsRewrite) {
+  bool is_rewriting = false;
+  for (const ServerId index : {0, 1, 2}) {
+    SingleGroupCluster::delay_messages(
+        cluster.get_server(index),
+        [&](const Message& message) {
+          is_rewriting |= message.is_write;
+          return message.is_write;
+        },
+        100ms);
+  }
+  cluster.get_server(0).start();
+  ASSERT_TRUE(cluster.wait_until([&] { return is_rewriting; }));
+  EXPECT_FALSE(cluster.disk.read_range(kBlock, 50ms));
+  EXPECT_TRUE(cluster.disk.read_range(kOtherBlock, 10ms));
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
 TEST_F(ReplayTransfer, DiscardOfAWriteInDoubtIsNoEventBesideAContinuousCopy) {

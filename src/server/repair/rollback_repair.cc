@@ -25,14 +25,44 @@ bool may_take_effect(const ServerContext& context, const Extent& write) {
                                 context.access.get_owner_name(write.disk).empty());
 }
 
+/// Returns true if `local` is a write in doubt that a rollback may have removed from `complete`.
+bool may_be_rolled_back(const ServerContext& context, GroupId group, const Extent& complete,
+                        const Extent& local) {
+  return local.is_in_doubt && local.version > complete.version &&
+         (local.kind != ExtentKind::kZero || complete.kind != ExtentKind::kZero) &&
+         is_uncompared(context.maps.get_map().groups(static_cast<int>(group)),
+                       context.maps.get_own_id());
+}
+
 }  // namespace
+
+bool is_late_write(const ServerContext& context, const Extent& write) {
+  return write.is_in_doubt && write.kind != ExtentKind::kLost && !write.is_torn &&
+         write.version.session < context.store.get_fence(write.disk);
+}
+
+std::vector<Extent> list_late_writes(const ServerContext& context, GroupId group,
+                                     const Extent& complete) {
+  std::vector<Extent> extents;
+  if (is_uncompared(context.maps.get_map().groups(static_cast<int>(group)),
+                    context.maps.get_own_id()) &&
+      !context.access.is_deleted(complete.disk)) {
+    // Only the latest version of a sector, because the owner rewrites the first that it gets.
+    context.store.visit_extents(group, {complete.disk, complete.range.offset},
+                                {complete.disk, complete.range.end()}, [&](const Extent& local) {
+                                  if (may_be_rolled_back(context, group, complete, local) &&
+                                      is_late_write(context, local)) {
+                                    extents.push_back(local);
+                                  }
+                                  return true;
+                                });
+  }
+  return extents;
+}
 
 void report_discarded_write(const ServerContext& context, GroupId group, const Extent& complete,
                             const Extent& local) {
-  if (local.is_in_doubt && local.version > complete.version &&
-      (local.kind != ExtentKind::kZero || complete.kind != ExtentKind::kZero) &&
-      is_uncompared(context.maps.get_map().groups(static_cast<int>(group)),
-                    context.maps.get_own_id()) &&
+  if (may_be_rolled_back(context, group, complete, local) &&
       context.rollbacks.discard_times.insert_or_assign(local.disk, context.loop.now()).second) {
     spdlog::warn(
         "discarding a write in doubt of disk {:x} that group {} has continued without, at offset "
@@ -90,18 +120,36 @@ RollbackRepair::RollbackRepair(const ServerContext& context, PeerLinks& links)
 
 bool RollbackRepair::handle_offer(ServerId sender, const pb::GroupEpoch& group,
                                   const Extent& offered) {
-  if (context_.access.is_deleted(offered.disk) || !may_take_effect(context_, offered) ||
-      !check_extent(group.group(), offered)) {
+  if (context_.access.is_deleted(offered.disk)) {
     return false;
   }
-  start_copy({.group = group.group(),
-              .group_epoch = group.epoch(),
-              .server = sender,
-              .is_urgent = true,
-              .is_repair = true,
-              .version = offered.version},
-             offered);
+  const CopySource source{.group = group.group(),
+                          .group_epoch = group.epoch(),
+                          .server = sender,
+                          .is_urgent = true,
+                          .is_repair = true,
+                          .version = offered.version};
+  if (is_late_write(context_, offered)) {
+    return offer_to_owner(source, offered);
+  }
+  if (!may_take_effect(context_, offered) || !check_extent(group.group(), offered)) {
+    return false;
+  }
+  start_copy(source, offered);
   return true;
+}
+
+bool RollbackRepair::offer_to_owner(const CopySource& source, Extent offered) {
+  if (context_.maps.find_own_member(source.group)->state() != pb::Member::COMPLETE ||
+      context_.access.get_owner_name(offered.disk).empty()) {
+    return false;
+  }
+  bool needs_offer = false;
+  for (const ByteRange range : list_lacked_ranges(context_, source.group, offered)) {
+    offered.range = range;
+    needs_offer |= relay_.relay_write(source, offered);
+  }
+  return needs_offer;
 }
 
 bool RollbackRepair::check_extent(GroupId group, const Extent& offered) {

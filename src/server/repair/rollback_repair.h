@@ -6,6 +6,7 @@
 #include <memory>
 #include <vector>
 
+#include "server/repair/late_write_relay.h"
 #include "server/sync/range_copier.h"
 
 namespace flowdisk {
@@ -25,6 +26,12 @@ void report_discarded_write(const ServerContext& context, GroupId group, const E
 std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
                                               const Extent& complete);
 
+/// Returns the writes in doubt that this server, as an uncompared one, would discard for
+/// `complete` because a later session has opened. See replication/late_write_filter.h.
+std::vector<Extent> list_late_writes(const ServerContext& context, GroupId group,
+                                     const Extent& complete);
+bool is_late_write(const ServerContext& context, const Extent& write);
+
 /// Returns true if `complete` would replace such a version, as `local` or beneath it.
 bool replaces_confirmed_version(const ServerContext& context, GroupId group, Extent complete,
                                 const Extent& local);
@@ -37,6 +44,8 @@ class RollbackRepair {
   /// Pinned in all layers. Starts to copy `offered` from `sender`. Returns true if the store lacks
   /// a part of it, and the sender must repeat the offer.
   bool handle_offer(ServerId sender, const pb::GroupEpoch& group, const Extent& offered);
+  /// Like `handle_offer`, for a late write.
+  bool offer_to_owner(const CopySource& source, Extent offered);
   /// Returns true if the store lacks a part of `offered`.
   bool check_extent(GroupId group, const Extent& offered);
   void start_copy(const CopySource& source, const Extent& offered);
@@ -44,6 +53,7 @@ class RollbackRepair {
 
   const ServerContext context_;
   PeerLinks& links_;
+  LateWriteRelay relay_{context_, links_};
   std::map<StoredRange, std::unique_ptr<RangeCopier>> copiers_;
 };
 

@@ -30,6 +30,7 @@ ConnectionTable::ConnectionTable(const ServerContext& context, Network& network,
       speed_(speed),
       membership_(membership),
       forwarder_(context.loop, network) {
+  context.rollbacks.send_to_host = std::bind_front(&ConnectionTable::send_to_host, this);
   sweep_timer_.start_after(kDataLinkSilenceTimeout);
 }
 
@@ -97,6 +98,19 @@ void ConnectionTable::notify_hosts_since(Time frame_time) {
     if (!connection->host_name.empty() && connection->frame_time >= frame_time) {
       connection->send(MessageType::kClient, notice);
     }
+  }
+}
+
+void ConnectionTable::send_to_host(const std::string& host_name, const pb::ClientMessage& message) {
+  InboundConnection* latest = nullptr;
+  for (const auto& [id, connection] : connections_) {
+    if (!host_name.empty() && connection->host_name == host_name &&
+        (latest == nullptr || connection->activity_number > latest->activity_number)) {
+      latest = connection.get();
+    }
+  }
+  if (latest != nullptr) {
+    latest->send(MessageType::kClient, message);
   }
 }
 

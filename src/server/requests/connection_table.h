@@ -36,6 +36,8 @@ class ConnectionTable {
   using SharedConnection = std::shared_ptr<InboundConnection>;
 
   void notify_hosts_since(Time frame_time);
+  /// Uses the host's most recently active connection, if it has one.
+  void send_to_host(const std::string& host_name, const pb::ClientMessage& message);
   void update_load_notice(InboundConnection& connection, const Frame& request);
   void handle_error(uint64_t id, const Error& error);
   void resume_frames(uint64_t id);

@@ -257,7 +257,12 @@ void GroupSync::collect_offers(const Extent& incoming) {
   if (plan_.mode == SyncMode::kMerge) {
     return;
   }
-  if (plan_.mode == SyncMode::kOffer) {
+  const std::vector<Extent> offers = list_offers(incoming);
+  const bool has_late_write =
+      std::ranges::any_of(offers, std::bind_front(is_late_write, std::cref(context_)));
+  // The next scan discards that write, unless its disk's owner has rewritten it.
+  has_page_failed_ |= has_late_write;
+  if (plan_.mode == SyncMode::kOffer && !has_late_write) {
     // This server drops its copy afterwards.
     for (const Extent& local :
          list_versions(context_.store, plan_.source.group, incoming.disk, incoming.range)) {
@@ -266,7 +271,7 @@ void GroupSync::collect_offers(const Extent& incoming) {
       }
     }
   }
-  for (const Extent& extent : list_offers(incoming)) {
+  for (const Extent& extent : offers) {
     offered_extents_.push_back(extent);
     // No such write was in flight during the scan, and an older release ignores the offer. No such
     // release has layers, with which a source may decline an offer for good.
@@ -278,6 +283,8 @@ void GroupSync::collect_offers(const Extent& incoming) {
 
 std::vector<Extent> GroupSync::list_offers(const Extent& incoming) const {
   std::vector<Extent> extents = list_rolled_back_versions(context_, plan_.source.group, incoming);
+  std::ranges::copy(list_late_writes(context_, plan_.source.group, incoming),
+                    std::back_inserter(extents));
   std::erase_if(extents, [this](const Extent& extent) {
     return declined_versions_.contains({extent.disk, extent.version});
   });
@@ -294,8 +301,9 @@ void GroupSync::offer_extents(int member_index) {
   const auto& members = context_.maps.get_map().groups(plan_.source.group).members();
   if (offered_extents_.empty() || member_index > members.size()) {
     for (const Extent& extent : std::exchange(offered_extents_, {})) {
-      if (context_.access.get_layers().has_state(extent.disk) && is_superseded(*fences_, extent) &&
-          is_retained_version(extent)) {
+      if (is_late_write(context_, extent) ||
+          (context_.access.get_layers().has_state(extent.disk) && is_superseded(*fences_, extent) &&
+           is_retained_version(extent))) {
         declined_versions_.emplace(extent.disk, extent.version);
       }
     }

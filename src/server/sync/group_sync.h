@@ -109,7 +109,7 @@ class GroupSync {
   /// too.
   std::vector<Extent> offered_extents_;
   /// The retained versions of this page that no member needs, because it has collected or omitted
-  /// them.
+  /// them, and the late writes that the members have passed on.
   std::set<std::pair<DiskId, Version>> declined_versions_;
   /// The versions of this page that were confirmed before its scan, and that may not be restored.
   /// One that the source lacks is then given up, even if its session still runs.

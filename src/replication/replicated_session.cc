@@ -215,7 +215,8 @@ void ReplicatedSession::handle_late_write(const pb::LateWrite& write) {
   const ByteRange range{write.offset(), write.length()};
   // A replay may have a later write of the same sectors, and a snapshot has read the lower layers.
   if (write.disk() != options_.disk || is_fenced_ || !is_group_ready(group) ||
-      replicator_->is_replaying() || get_layer(range) != replicator_->get_top_layer() ||
+      replicator_->is_replaying() || replicator_->get_replay_count() > 0 ||
+      get_layer(range) != replicator_->get_top_layer() ||
       (!write.data().empty() && write.data().size() != range.length)) {
     return;
   }
@@ -223,6 +224,11 @@ void ReplicatedSession::handle_late_write(const pb::LateWrite& write) {
   const ByteRange plain_range = strip_layer(range);
   for (const ByteRange part :
        late_writes_.list_unaccessed_ranges({group, plain_range}, decode_session(write.session()))) {
+    // The repair of a write in doubt must not follow the rewrite.
+    if (must_wait_for_repair({.location = {group, part}}) ||
+        deferred_repair_->overlaps({group, part})) {
+      continue;
+    }
     spdlog::info(
         "rewriting {} bytes of disk {:x} at offset {} of group {}, which only a returning "
         "server had",
@@ -396,7 +402,6 @@ void ReplicatedSession::repair_group(const FencedGroup& fenced) {
       if (get_layer(range) >= sealed_layer_) {
         ranges.push_back(range);
         plain_ranges.push_back(strip_layer(range));
-        late_writes_.record_access({fenced.group, strip_layer(range)});
       }
     }
   }

@@ -84,6 +84,30 @@ TEST_F(WriteInDoubtOnLatePartner, IsNeverReadAsOlderData) {
   expect_unless_open_bug("STALE-33", cluster.list_safety_violations(), IsEmpty());
 }
 
+// The image has the previous write of `kOtherBlock` in doubt, so the next session rewrites that.
+TEST_F(ReplayTransfer, WriteInDoubtOnALatePartnerSurvivesTheRepairOfItsSectors) {
+  ASSERT_TRUE(cluster.disk.write_range(kOtherBlock));
+  host.crash(CrashKind::kPowerLoss);
+  roll_back_without_partner();
+  host.start();
+  ASSERT_TRUE(cluster.read_block());
+  cluster.get_server(0).start();
+  cluster.run_for(20s);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
+// Server 0 has only the first write in doubt. The other members have acknowledged the second one.
+TEST_F(ReplayTransfer, WriteInDoubtOnALatePartnerReplacesNoLaterWriteOfItsSession) {
+  ASSERT_TRUE(cluster.disk.write_range(kOtherBlock));
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.disk.write_range(kOtherBlock));
+  host.restart(CrashKind::kPowerLoss);
+  ASSERT_TRUE(cluster.read_block());
+  cluster.get_server(0).start();
+  cluster.run_for(20s);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 TEST_F(ReplayTransfer, TrimInDoubtOnALatePartnerSurvivesASessionThatHasNotReadIt) {
   ASSERT_TRUE(cluster.disk.get_client().execute_request(check::RequestType::kZero, kBlock));
   host.crash(CrashKind::kPowerLoss);
@@ -130,7 +154,7 @@ TEST_F(UnacknowledgedWriteOnLatePartner, DoesNotFollowAReadOfAnEarlierSession) {
 
 TEST_F(UnacknowledgedWriteOnLatePartner, DoesNotFollowAReadDuringItsRewrite) {
   bool is_rewriting = false;
-  for (const ServerId index : {0, 1, 2}) {
+  for (const ServerId index : {1, 2}) {
     SingleGroupCluster::delay_messages(
         cluster.get_server(index),
         [&](const Message& message) {

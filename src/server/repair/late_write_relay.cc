@@ -1,7 +1,9 @@
 #include "server/repair/late_write_relay.h"
 
+#include "base/byte_ranges.h"
 #include "protocol/client.pb.h"
 #include "protocol/session_codec.h"
+#include "server/layers/lacked_write.h"
 #include "server/requests/extent_merge.h"
 
 namespace flowdisk {
@@ -25,6 +27,61 @@ bool has_whole_write(const pb::SyncReply& reply, const Buffer& data, const Exten
 }
 
 }  // namespace
+
+void LateWriteRelay::handle_map() {
+  const auto& groups = context_.maps.get_map().groups();
+  for (GroupId group = 0; std::cmp_less(group, groups.size()); ++group) {
+    const pb::Member* member = groups[static_cast<int>(group)].uncompared_servers().empty()
+                                   ? nullptr
+                                   : context_.maps.find_own_member(group);
+    if (member == nullptr || member->state() != pb::Member::COMPLETE) {
+      initial_doubts_.erase(group);
+    } else if (const auto [entry, is_new] = initial_doubts_.try_emplace(group); is_new) {
+      context_.store.visit_in_doubt_extents({group, {}, kLastExtentKey}, [&](const Extent& extent) {
+        entry->second.push_back(extent);
+        return true;
+      });
+    }
+  }
+}
+
+void LateWriteRelay::forget_doubts(GroupId group, const Extent& write) {
+  if (const auto entry = initial_doubts_.find(group); entry != initial_doubts_.end()) {
+    std::erase_if(entry->second, [&](const Extent& doubt) {
+      return doubt.disk == write.disk && doubt.range.overlaps(write.range);
+    });
+  }
+}
+
+bool LateWriteRelay::handle_offer(const CopySource& source, Extent offered) {
+  if (!initial_doubts_.contains(source.group) ||
+      context_.access.get_owner_name(offered.disk).empty()) {
+    return false;
+  }
+  std::vector<ByteRange> ranges = list_lacked_ranges(context_, source.group, offered);
+  std::ranges::copy(list_repaired_ranges(source.group, offered), std::back_inserter(ranges));
+  bool needs_offer = false;
+  for (const ByteRange range : merge_ranges(std::move(ranges))) {
+    offered.range = range;
+    needs_offer |= relay_write(source, offered);
+  }
+  return needs_offer;
+}
+
+std::vector<ByteRange> LateWriteRelay::list_repaired_ranges(GroupId group,
+                                                            const Extent& write) const {
+  // The session of `write` could otherwise have sent a later one since `handle_map`.
+  if (!context_.access.is_first_session(write.disk, context_.store.get_fence(write.disk))) {
+    return {};
+  }
+  std::vector<ByteRange> ranges;
+  for (const Extent& doubt : initial_doubts_.at(group)) {
+    if (doubt.disk == write.disk && doubt.version < write.version) {
+      ranges.push_back(doubt.range);
+    }
+  }
+  return intersect_ranges(merge_ranges(std::move(ranges)), {write.range});
+}
 
 bool LateWriteRelay::relay_write(const CopySource& source, const Extent& write) {
   expiry_timer_.start_after(kExpiryDelay);

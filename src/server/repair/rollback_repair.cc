@@ -43,20 +43,23 @@ bool is_late_write(const ServerContext& context, const Extent& write) {
 
 std::vector<Extent> list_late_writes(const ServerContext& context, GroupId group,
                                      const Extent& complete) {
-  std::vector<Extent> extents;
-  if (is_uncompared(context.maps.get_map().groups(static_cast<int>(group)),
-                    context.maps.get_own_id()) &&
-      !context.access.is_deleted(complete.disk)) {
-    // Only the latest version of a sector, because the owner rewrites the first that it gets.
-    context.store.visit_extents(group, {complete.disk, complete.range.offset},
-                                {complete.disk, complete.range.end()}, [&](const Extent& local) {
-                                  if (may_be_rolled_back(context, group, complete, local) &&
-                                      is_late_write(context, local)) {
-                                    extents.push_back(local);
-                                  }
-                                  return true;
-                                });
+  if (!is_uncompared(context.maps.get_map().groups(static_cast<int>(group)),
+                     context.maps.get_own_id()) ||
+      context.access.is_deleted(complete.disk)) {
+    return {};
   }
+  std::vector<Extent> extents;
+  const auto add_extent = [&](const Extent& local) {
+    // The version of a later session may be its repair of older data.
+    if (is_late_write(context, local) && (local.version.session < complete.version.session ||
+                                          may_be_rolled_back(context, group, complete, local))) {
+      extents.push_back(local);
+    }
+    return true;
+  };
+  // No retained version, because the owner rewrites the first one of a sector that it gets.
+  context.store.visit_extents(group, {complete.disk, complete.range.offset},
+                              {complete.disk, complete.range.end()}, add_extent);
   return extents;
 }
 
@@ -113,6 +116,18 @@ bool replaces_confirmed_version(const ServerContext& context, GroupId group, Ext
   return !list_rolled_back_versions(context, group, complete).empty();
 }
 
+pb::SyncRequest create_offer_request(const CopySource& receiver, std::span<const Extent> extents) {
+  pb::SyncRequest request;
+  pb::ScanRequest& scan = *request.mutable_scan();
+  encode_group_epoch(receiver, scan.mutable_group());
+  encode_key({.offset = kSectorBytes}, scan.mutable_end());
+  for (const Extent& extent : extents) {
+    encode_extent(extent,
+                  extent.is_in_doubt ? scan.add_offered_doubts() : scan.add_offered_extents());
+  }
+  return request;
+}
+
 RollbackRepair::RollbackRepair(const ServerContext& context, PeerLinks& links)
     : context_(context), links_(links) {
   context.rollbacks.handle_offer = std::bind_front(&RollbackRepair::handle_offer, this);
@@ -130,26 +145,14 @@ bool RollbackRepair::handle_offer(ServerId sender, const pb::GroupEpoch& group,
                           .is_repair = true,
                           .version = offered.version};
   if (is_late_write(context_, offered)) {
-    return offer_to_owner(source, offered);
+    return relay_.handle_offer(source, offered);
   }
   if (!may_take_effect(context_, offered) || !check_extent(group.group(), offered)) {
     return false;
   }
+  relay_.forget_doubts(group.group(), offered);
   start_copy(source, offered);
   return true;
-}
-
-bool RollbackRepair::offer_to_owner(const CopySource& source, Extent offered) {
-  if (context_.maps.find_own_member(source.group)->state() != pb::Member::COMPLETE ||
-      context_.access.get_owner_name(offered.disk).empty()) {
-    return false;
-  }
-  bool needs_offer = false;
-  for (const ByteRange range : list_lacked_ranges(context_, source.group, offered)) {
-    offered.range = range;
-    needs_offer |= relay_.relay_write(source, offered);
-  }
-  return needs_offer;
 }
 
 bool RollbackRepair::check_extent(GroupId group, const Extent& offered) {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "server/repair/late_write_relay.h"
@@ -26,8 +27,8 @@ void report_discarded_write(const ServerContext& context, GroupId group, const E
 std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
                                               const Extent& complete);
 
-/// Returns the writes in doubt that this server, as an uncompared one, would discard for
-/// `complete` because a later session has opened. See replication/late_write_filter.h.
+/// Returns the writes in doubt of earlier sessions that this server, as an uncompared one, would
+/// replace with `complete`. See replication/late_write_filter.h.
 std::vector<Extent> list_late_writes(const ServerContext& context, GroupId group,
                                      const Extent& complete);
 bool is_late_write(const ServerContext& context, const Extent& write);
@@ -36,16 +37,18 @@ bool is_late_write(const ServerContext& context, const Extent& write);
 bool replaces_confirmed_version(const ServerContext& context, GroupId group, Extent complete,
                                 const Extent& local);
 
+pb::SyncRequest create_offer_request(const CopySource& receiver, std::span<const Extent> extents);
+
 class RollbackRepair {
  public:
   RollbackRepair(const ServerContext& context, PeerLinks& links);
+
+  void handle_map() { relay_.handle_map(); }
 
  private:
   /// Pinned in all layers. Starts to copy `offered` from `sender`. Returns true if the store lacks
   /// a part of it, and the sender must repeat the offer.
   bool handle_offer(ServerId sender, const pb::GroupEpoch& group, const Extent& offered);
-  /// Like `handle_offer`, for a late write.
-  bool offer_to_owner(const CopySource& source, Extent offered);
   /// Returns true if the store lacks a part of `offered`.
   bool check_extent(GroupId group, const Extent& offered);
   void start_copy(const CopySource& source, const Extent& offered);

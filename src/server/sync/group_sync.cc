@@ -257,11 +257,14 @@ void GroupSync::collect_offers(const Extent& incoming) {
   if (plan_.mode == SyncMode::kMerge) {
     return;
   }
-  const std::vector<Extent> offers = list_offers(incoming);
-  const bool has_late_write =
-      std::ranges::any_of(offers, std::bind_front(is_late_write, std::cref(context_)));
-  // The next scan discards that write, unless its disk's owner has rewritten it.
-  has_page_failed_ |= has_late_write;
+  bool has_late_write = false;
+  for (const Extent& extent : list_late_writes(context_, plan_.source.group, incoming)) {
+    if (!declined_versions_.contains({extent.disk, extent.version})) {
+      offered_extents_.push_back(extent);
+      // The next scan replaces that write.
+      has_page_failed_ = has_late_write = true;
+    }
+  }
   if (plan_.mode == SyncMode::kOffer && !has_late_write) {
     // This server drops its copy afterwards.
     for (const Extent& local :
@@ -271,7 +274,7 @@ void GroupSync::collect_offers(const Extent& incoming) {
       }
     }
   }
-  for (const Extent& extent : offers) {
+  for (const Extent& extent : list_offers(incoming)) {
     offered_extents_.push_back(extent);
     // No such write was in flight during the scan, and an older release ignores the offer. No such
     // release has layers, with which a source may decline an offer for good.
@@ -283,8 +286,6 @@ void GroupSync::collect_offers(const Extent& incoming) {
 
 std::vector<Extent> GroupSync::list_offers(const Extent& incoming) const {
   std::vector<Extent> extents = list_rolled_back_versions(context_, plan_.source.group, incoming);
-  std::ranges::copy(list_late_writes(context_, plan_.source.group, incoming),
-                    std::back_inserter(extents));
   std::erase_if(extents, [this](const Extent& extent) {
     return declined_versions_.contains({extent.disk, extent.version});
   });
@@ -314,16 +315,8 @@ void GroupSync::offer_extents(int member_index) {
   if (!is_last && (server == plan_.source.server || server == context_.maps.get_own_id())) {
     return offer_extents(member_index + 1);
   }
-  pb::SyncRequest request;
-  pb::ScanRequest& scan = *request.mutable_scan();
-  encode_group_epoch(plan_.source, scan.mutable_group());
-  encode_key({.offset = kSectorBytes}, scan.mutable_end());
-  for (const Extent& extent : offered_extents_) {
-    encode_extent(extent,
-                  extent.is_in_doubt ? scan.add_offered_doubts() : scan.add_offered_extents());
-  }
   links_.send_sync_request(
-      server, std::move(request),
+      server, create_offer_request(plan_.source, offered_extents_),
       lifetime_.guard([this, member_index](const pb::SyncReply& reply, const Buffer&) {
         if (reply.status() == pb::SyncReply::UNAVAILABLE || reply.lacks_offered_extent()) {
           has_page_failed_ = true;
@@ -398,6 +391,12 @@ bool GroupSync::needs_confirmation(const Extent& local) const {
 bool GroupSync::should_replace(const Extent& incoming, const Extent& local) const {
   Extent source_state = incoming;
   source_state.range = local.range;
+  const auto is_local = [&](const Extent& offered) {
+    return offered.disk == local.disk && offered.version == local.version;
+  };
+  if (is_late_write(context_, local) && std::ranges::any_of(offered_extents_, is_local)) {
+    return false;
+  }
   // A newer extent of the current session stays: its host retries it until every member has it, or
   // the next owner finds it in doubt here.
   return is_newer_extent(incoming, local) ||

@@ -10,6 +10,9 @@ namespace {
 /// A source has this many attempts to repair a lost extent before the loss is copied.
 constexpr int kMaxReadErrorCount = 20;
 constexpr Duration kReadRetryDelay = 100ms;
+/// The members have this many offers to fetch a late write before the write is discarded.
+constexpr int kMaxOfferCount = 100;
+constexpr Duration kOfferRetryDelay = 20ms;
 
 }  // namespace
 
@@ -44,8 +47,35 @@ void RangeReplacer::load_extent(NewestExtent newest) {
               }
               pin_ = std::move(*pin);
               newest.extent.range = clip_to_pin(newest.extent.range, pin_);
-              copy_extent(newest);
+              if (!offer_late_writes(newest)) {
+                copy_extent(newest);
+              }
             });
+}
+
+bool RangeReplacer::offer_late_writes(const NewestExtent& newest) {
+  const GroupId group = request_.sources.group;
+  const auto& members = context_.maps.get_map().groups(static_cast<int>(group)).members();
+  while (offer_index_ < members.size() && members[offer_index_].state() != pb::Member::COMPLETE) {
+    ++offer_index_;
+  }
+  if (!request_.keeps_confirmed_versions || offer_index_ >= members.size()) {
+    return false;
+  }
+  const std::vector<Extent> writes = list_late_writes(context_, group, newest.extent);
+  if (writes.empty()) {
+    return false;
+  }
+  links_.send_sync_request(members[offer_index_].server(),
+                           create_offer_request({group, request_.sources.group_epoch}, writes),
+                           lifetime_.guard([this](const pb::SyncReply& reply, const Buffer&) {
+                             if (reply.lacks_offered_extent() && ++offer_count_ < kMaxOfferCount) {
+                               return step_timer_.start_after(kOfferRetryDelay);
+                             }
+                             ++offer_index_;
+                             step_timer_.start_soon();
+                           }));
+  return true;
 }
 
 void RangeReplacer::copy_extent(const NewestExtent& newest) {
@@ -99,6 +129,8 @@ void RangeReplacer::finish_extent(const Extent& extent, bool is_stored) {
     finish(false);
     return;
   }
+  offer_index_ = 0;
+  offer_count_ = 0;
   ByteRange& range = request_.ranges.back().range;
   range = remove_prefix(range, extent.range);
   if (range.length == 0) {

@@ -20,7 +20,8 @@ class RangeReplacer {
     Callback<bool(const Extent& local) const> is_replaceable;
     /// Otherwise a range that the sources have lost stays as it is.
     bool copies_losses = false;
-    /// Leaves the ranges in which a source lacks a confirmed version to the synchronization.
+    /// Leaves the ranges in which a source lacks a confirmed version to the synchronization,
+    /// and offers each late write (server/repair/late_write_relay.h) before it is replaced.
     bool keeps_confirmed_versions = false;
   };
 
@@ -32,6 +33,8 @@ class RangeReplacer {
  private:
   void replace_next_range();
   void load_extent(NewestExtent newest);
+  /// Returns false once `newest` would replace no late write that a member has yet to pass on.
+  bool offer_late_writes(const NewestExtent& newest);
   void copy_extent(const NewestExtent& newest);
   /// The lost write may never have been acknowledged, so an older version may replace it.
   void resolve_lost_write(Extent lost, ServerId holder);
@@ -49,6 +52,9 @@ class RangeReplacer {
   std::unique_ptr<LostWriteResolver> resolver_;
   /// For all ranges together.
   int read_error_count_ = 0;
+  /// Of the current extent: the index of the member that gets the next offer, and the repetitions.
+  int offer_index_ = 0;
+  int offer_count_ = 0;
   Timer step_timer_{context_.loop, [this] { replace_next_range(); }};
   Lifetime lifetime_;
 };

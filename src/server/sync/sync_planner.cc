@@ -101,6 +101,7 @@ void SyncPlanner::approve_copies() {
 }
 
 void SyncPlanner::handle_map() {
+  rollback_repair_.handle_map();
   const pb::ClusterMap& map = context_.maps.get_map();
   for (GroupId group = 0; group < static_cast<GroupId>(map.groups_size()); ++group) {
     const pb::Member* member = context_.maps.find_own_member(group);

@@ -38,7 +38,7 @@ Two things were missing at first:
 **Cost:** a new message that 0.3.0 ignores. While a group has an uncompared server, its hosts insert each request into a set of at most 65,536 ranges per disk; otherwise that is one comparison.
 The returning server needs a round trip to each member for each of its writes in doubt, and one more scan, after 100 ms, of a page that still has one. None of this was timed.
 
-**Tests:** `*LatePartner*` and `LateWriteFilterTest.*`.
+**Tests:** `*LatePartner*`, `LateWriteFilterTest.*` and `LateWriteSeeds`. Of 1,000 of those seeds, 260 rewrote a late write, and all passed. Without the record of accesses, 29 of 204 failed, but none of 500 ordinary seeds.
 
 ## What remains
 

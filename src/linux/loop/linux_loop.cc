@@ -1,9 +1,11 @@
 #include "linux/loop/linux_loop.h"
 
 #include <poll.h>
+#include <sched.h>
 #include <sys/eventfd.h>
 #include <sys/resource.h>
 
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <ctime>
@@ -11,10 +13,12 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <thread>
 
 #include "base/checksum.h"
 #include "linux/file_descriptor.h"
 #include "linux/loop/contention_meter.h"
+#include "linux/loop/event_batcher.h"
 #include "linux/loop/ring.h"
 #include "linux/loop/timer_heap.h"
 #include "linux/loop/wake_timer.h"
@@ -30,6 +34,7 @@ constexpr int kMaxTimerRounds = 4;
 constexpr Duration kMaxTimerLead = 50ms;
 
 constexpr Duration kUtilizationTimeConstant = 2ms;
+constexpr Duration kToleranceLifetime = 25ms;
 
 std::atomic<uint64_t> pending_signals;
 std::atomic<int> signal_event_descriptor = -1;
@@ -52,6 +57,30 @@ ThreadTimes read_thread_times(Duration busy_time = {}) {
   int64_t wait_ns = 0;
   std::ifstream("/proc/thread-self/schedstat") >> run_ns >> wait_ns;
   return {busy_time, Duration(run_ns), Duration(wait_ns)};
+}
+
+CpuCounters read_cpu_counters() {
+  enum Column : uint8_t { kUser, kNice, kSystem, kIdle, kIoWait, kIrq, kSoftIrq, kSteal, kCount };
+  const ThreadTimes times = read_thread_times();
+  CpuCounters counters{times.run_time, times.run_queue_time};
+  cpu_set_t allowed_set{};
+  const bool has_set = sched_getaffinity(0, sizeof(allowed_set), &allowed_set) == 0;
+  std::ifstream file("/proc/stat");
+  // The first line has the sums, and the next ones start with "cpu" and a processor's index.
+  for (std::string label; file.ignore(kKiB, '\n') >> label && label.starts_with("cpu");) {
+    if (has_set && !CPU_ISSET(std::strtoul(&label[3], nullptr, 10), &allowed_set)) {
+      continue;
+    }
+    std::array<int64_t, kCount> ticks{};
+    for (int64_t& count : ticks) {
+      file >> count;
+    }
+    counters.used_ticks +=
+        ticks[kUser] + ticks[kNice] + ticks[kSystem] + ticks[kIrq] + ticks[kSoftIrq];
+    counters.idle_ticks += ticks[kIdle] + ticks[kIoWait];
+    counters.stolen_ticks += ticks[kSteal];
+  }
+  return counters;
 }
 
 class UringLoop final : public LinuxLoop {
@@ -87,7 +116,7 @@ class UringLoop final : public LinuxLoop {
   void run() override {
     while (!std::exchange(is_stopping_, false)) {
       const Time poll_time = wait_for_events();
-      ring_->run_completions();
+      batcher_.record_events(utilization_time_, ring_->run_completions());
       run_tasks(receive_tasks_);
       run_posted_tasks();
       for (int round = 0; round < kMaxTimerRounds; ++round) {
@@ -126,6 +155,10 @@ class UringLoop final : public LinuxLoop {
     FLOWDISK_CHECK(sigaction(signal_number, &action, nullptr) == 0);
   }
 
+  void set_delay_tolerance(std::function<Duration()> get_tolerance) override {
+    get_delay_tolerance_ = std::move(get_tolerance);
+  }
+
   Ring& get_ring() override { return *ring_; }
   void add_receive_task(Task task) override { receive_tasks_.push_back(std::move(task)); }
   void add_flush_task(Task task) override { flush_tasks_.push_back(std::move(task)); }
@@ -162,10 +195,11 @@ class UringLoop final : public LinuxLoop {
       ring_->poll();
       return start;
     }
-    if (!should_poll_ || !poll_until(std::min(deadline, start + config_.poll_duration))) {
+    if (should_poll_ ? !poll_until(std::min(deadline, start + config_.poll_duration))
+                     : !wait_for_batch(start, deadline)) {
       sleep_until(deadline);
     }
-    const Time end = now();
+    const Time end = wake_time_ = now();
     update_utilization(end, false);
     should_poll_ = end - start < config_.poll_duration;
     if (end - start < kMaxTimerLead / 2) {
@@ -180,6 +214,33 @@ class UringLoop final : public LinuxLoop {
     busy_time_ += was_busy ? elapsed : Duration{};
     const double weight = to_seconds(elapsed) / to_seconds(kUtilizationTimeConstant);
     utilization_ = (utilization_ + (was_busy ? weight : 0)) / (1 + weight);
+  }
+
+  /// Sleeps until the next batch is due. Returns false if it did not, or if no event arrived.
+  bool wait_for_batch(Time start, Time deadline) {
+    if (!get_delay_tolerance_ || config_.poll_duration > 0ns) {
+      return false;
+    }
+    if (batcher_.needs_counters(start)) {
+      batcher_.record_counters(start, read_cpu_counters());
+    }
+    if (batcher_.compute_interval(EventBatcher::kMaxInterval) == 0ns) {
+      return false;
+    }
+    if (start >= tolerance_expiry_) {
+      tolerance_expiry_ = start + kToleranceLifetime;
+      delay_tolerance_ = get_delay_tolerance_();
+    }
+    const Time batch_time = wake_time_ + batcher_.compute_interval(delay_tolerance_);
+    if (batch_time <= start) {
+      return false;
+    }
+    ring_->submit();
+    // Outside the ring's wait no event wakes this thread, which saves the sender an interrupt too.
+    std::this_thread::sleep_for(batch_time - start);
+    const bool has_events = ring_->has_events() || has_posted_tasks_ || deadline <= batch_time;
+    ring_->poll();
+    return has_events;
   }
 
   /// Returns false if no event arrived.
@@ -260,6 +321,12 @@ class UringLoop final : public LinuxLoop {
   Time utilization_time_ = now();
   ContentionMeter contention_;
   Time next_sample_time_;
+  EventBatcher batcher_;
+  std::function<Duration()> get_delay_tolerance_;
+  Duration delay_tolerance_{};
+  Time tolerance_expiry_;
+  /// The end of the latest wait.
+  Time wake_time_;
 
   alignas(64) std::mutex posted_mutex_;
   std::vector<Task> posted_tasks_;

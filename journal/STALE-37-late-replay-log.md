@@ -30,12 +30,14 @@ One invariant, in `ReleasedWriteTable`: **a log that may still be needed is on a
 ## Cost
 
 A detachment within about 0.5 s of a write, or while the servers cannot record their positions, has one more etcd write for each 4,096 logged writes, and a deletion later. No message or format changes.
+At first each batch had a transaction of its own: an independent test took 3.4 to 3.8 s for the median of 100 concurrent detachments with a slow etcd, against 0.4 to 0.7 s for 0.3.0. The batches now share transactions.
 A manager of 0.3.0 passes such a batch on but does not delete its key. The next upgraded leader does.
 
 ## What remains
 
 - The log of a host that was silent when it lost the disk is still late, as D4 allows.
 - With force, or with an agent of 0.3.0, the log follows the commit. A leader that fails in between, before its reply, leaves the old gap.
+- A detachment waits for etcd's backlog of logs for at most 3 s before its commit, and 5 s before its reply.
 - Above 128 MiB in etcd, a log without a write at risk stays only on its host and in the leader's memory. The manager logs a warning.
 
 Tests: `DetachedLog.*`. Six of them read older data without the fix.

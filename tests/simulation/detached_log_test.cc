@@ -195,5 +195,36 @@ TEST_F(DetachedLog, KeepsThePartnerFromBeingAbandoned) {
               testing::HasSubstr("the last writes of disk 'vm'"));
 }
 
+TEST(LogsOfManyDetachedDisks, ShareTheirTransactions) {
+  constexpr size_t kDiskCount = 50;
+  SnapshotPool pool({.metadata = {.latency = {15ms, 15ms}}});
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    pool.add_disk({.name = fmt::format("vm-{}", index), .size_bytes = kMiB});
+  }
+  for (const ServerNode* node : pool.get_servers()) {
+    pool.get_network().block_both_ways({node->get_name(), SimMetadata::kMachine});
+  }
+  for (const auto& disk : pool.get_disks()) {
+    ASSERT_TRUE(disk->write_range(kBlock));
+    disk->get_client().close();
+  }
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    pool.start_request(fmt::format("disks/vm-{}/detach", index), nlohmann::json::object());
+  }
+  ASSERT_TRUE(pool.wait_until([&] { return pool.count_keys(kReleasedWritePrefix) == kDiskCount; }));
+  // The host reports all logs as at risk at once.
+  pool.run_for(5s);
+  for (ServerNode* node : pool.get_servers()) {
+    node->crash();
+  }
+  pool.run_for(5s);
+  std::set<int64_t> revisions;
+  const std::string prefix(kReleasedWritePrefix);
+  for (const MetadataEntry& entry : pool.get_metadata().read_now({prefix, prefix + '~'})) {
+    revisions.insert(entry.revision);
+  }
+  EXPECT_LT(revisions.size(), kDiskCount / 2);
+}
+
 }  // namespace
 }  // namespace flowdisk::sim

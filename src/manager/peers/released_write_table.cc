@@ -394,31 +394,42 @@ void ReleasedWriteTable::release_source(const Batch& batch) {
   }
 }
 
-void ReleasedWriteTable::commit_next_batch() {
+void ReleasedWriteTable::commit_dirty_keys() {
   if (is_committing_ || dirty_keys_.empty()) {
     return;
   }
-  const Key key = dirty_keys_.extract(dirty_keys_.begin()).value();
-  std::optional<std::string> value;
-  if (const auto entry = batches_.find(key);
-      entry != batches_.end() && entry->second.needs_storage) {
-    value = entry->second.message.SerializeAsString();
+  MetadataTransaction transaction;
+  std::vector<Key> keys;
+  for (size_t byte_count = 0; !dirty_keys_.empty() && keys.size() < kMaxLeaderMutations &&
+                              byte_count < kMaxReleasedBatchBytes;) {
+    const Key key = keys.emplace_back(dirty_keys_.extract(dirty_keys_.begin()).value());
+    std::optional<std::string> value;
+    if (const auto entry = batches_.find(key);
+        entry != batches_.end() && entry->second.needs_storage) {
+      value = entry->second.message.SerializeAsString();
+      byte_count += value->size();
+    }
+    transaction.mutations.push_back({make_batch_key(key.first, key.second), std::move(value)});
   }
   is_committing_ = true;
-  leadership_.commit({.mutations = {{make_batch_key(key.first, key.second), std::move(value)}}},
-                     lifetime_.guard([this, key](const Result<int64_t>&) {
+  leadership_.commit(std::move(transaction),
+                     lifetime_.guard([this, keys = std::move(keys)](const Result<int64_t>&) {
                        is_committing_ = false;
                        commit_timer_.start_soon();
-                       if (const auto entry = batches_.find(key); entry != batches_.end() &&
-                                                                  entry->second.needs_storage &&
-                                                                  !dirty_keys_.contains(key)) {
-                         entry->second.is_stored = true;
-                         // Only the source of a provisional batch can find it at risk.
-                         if (entry->second.message.is_at_risk()) {
-                           release_source(entry->second);
-                         }
-                       }
+                       std::ranges::for_each(
+                           keys, std::bind_front(&ReleasedWriteTable::handle_commit, this));
                      }));
+}
+
+void ReleasedWriteTable::handle_commit(Key key) {
+  const auto entry = batches_.find(key);
+  if (entry != batches_.end() && entry->second.needs_storage && !dirty_keys_.contains(key)) {
+    entry->second.is_stored = true;
+    // Only the source of a provisional batch can find it at risk.
+    if (entry->second.message.is_at_risk()) {
+      release_source(entry->second);
+    }
+  }
 }
 
 }  // namespace flowdisk

@@ -72,7 +72,8 @@ class ReleasedWriteTable {
   void send_acknowledgement(const std::string& host, Key key);
   /// Tells the source of `batch` that it may forget it, unless that host owns the disk again.
   void release_source(const Batch& batch);
-  void commit_next_batch();
+  void commit_dirty_keys();
+  void handle_commit(Key key);
 
   EventLoop& loop_;
   MetadataStore& metadata_;
@@ -94,7 +95,7 @@ class ReleasedWriteTable {
   bool is_committing_ = false;
   /// Of `list_stored_keys`. 0 while every disk's host has been connected for a while.
   int due_listing_count_ = 0;
-  Timer commit_timer_{loop_, [this] { commit_next_batch(); }};
+  Timer commit_timer_{loop_, [this] { commit_dirty_keys(); }};
   Timer review_timer_{loop_, [this] { review_provisional_batches(); }};
   Timer purge_timer_{loop_, [this] { erase_purged_disks(); }};
   Timer adoption_timer_{loop_, [this] { list_stored_keys(); }};

@@ -4,8 +4,10 @@
 
 #include <map>
 #include <memory>
+#include <span>
 #include <vector>
 
+#include "server/repair/late_write_relay.h"
 #include "server/sync/range_copier.h"
 
 namespace flowdisk {
@@ -25,13 +27,23 @@ void report_discarded_write(const ServerContext& context, GroupId group, const E
 std::vector<Extent> list_rolled_back_versions(const ServerContext& context, GroupId group,
                                               const Extent& complete);
 
+/// Returns the writes in doubt of earlier sessions that this server, as an uncompared one, would
+/// replace with `complete`. See replication/late_write_filter.h.
+std::vector<Extent> list_late_writes(const ServerContext& context, GroupId group,
+                                     const Extent& complete);
+bool is_late_write(const ServerContext& context, const Extent& write);
+
 /// Returns true if `complete` would replace such a version, as `local` or beneath it.
 bool replaces_confirmed_version(const ServerContext& context, GroupId group, Extent complete,
                                 const Extent& local);
 
+pb::SyncRequest create_offer_request(const CopySource& receiver, std::span<const Extent> extents);
+
 class RollbackRepair {
  public:
   RollbackRepair(const ServerContext& context, PeerLinks& links);
+
+  void handle_map() { relay_.handle_map(); }
 
  private:
   /// Pinned in all layers. Starts to copy `offered` from `sender`. Returns true if the store lacks
@@ -44,6 +56,7 @@ class RollbackRepair {
 
   const ServerContext context_;
   PeerLinks& links_;
+  LateWriteRelay relay_{context_, links_};
   std::map<StoredRange, std::unique_ptr<RangeCopier>> copiers_;
 };
 

@@ -257,7 +257,15 @@ void GroupSync::collect_offers(const Extent& incoming) {
   if (plan_.mode == SyncMode::kMerge) {
     return;
   }
-  if (plan_.mode == SyncMode::kOffer) {
+  bool has_late_write = false;
+  for (const Extent& extent : list_late_writes(context_, plan_.source.group, incoming)) {
+    if (!declined_versions_.contains({extent.disk, extent.version})) {
+      offered_extents_.push_back(extent);
+      // The next scan replaces that write.
+      has_page_failed_ = has_late_write = true;
+    }
+  }
+  if (plan_.mode == SyncMode::kOffer && !has_late_write) {
     // This server drops its copy afterwards.
     for (const Extent& local :
          list_versions(context_.store, plan_.source.group, incoming.disk, incoming.range)) {
@@ -294,8 +302,9 @@ void GroupSync::offer_extents(int member_index) {
   const auto& members = context_.maps.get_map().groups(plan_.source.group).members();
   if (offered_extents_.empty() || member_index > members.size()) {
     for (const Extent& extent : std::exchange(offered_extents_, {})) {
-      if (context_.access.get_layers().has_state(extent.disk) && is_superseded(*fences_, extent) &&
-          is_retained_version(extent)) {
+      if (is_late_write(context_, extent) ||
+          (context_.access.get_layers().has_state(extent.disk) && is_superseded(*fences_, extent) &&
+           is_retained_version(extent))) {
         declined_versions_.emplace(extent.disk, extent.version);
       }
     }
@@ -306,16 +315,8 @@ void GroupSync::offer_extents(int member_index) {
   if (!is_last && (server == plan_.source.server || server == context_.maps.get_own_id())) {
     return offer_extents(member_index + 1);
   }
-  pb::SyncRequest request;
-  pb::ScanRequest& scan = *request.mutable_scan();
-  encode_group_epoch(plan_.source, scan.mutable_group());
-  encode_key({.offset = kSectorBytes}, scan.mutable_end());
-  for (const Extent& extent : offered_extents_) {
-    encode_extent(extent,
-                  extent.is_in_doubt ? scan.add_offered_doubts() : scan.add_offered_extents());
-  }
   links_.send_sync_request(
-      server, std::move(request),
+      server, create_offer_request(plan_.source, offered_extents_),
       lifetime_.guard([this, member_index](const pb::SyncReply& reply, const Buffer&) {
         if (reply.status() == pb::SyncReply::UNAVAILABLE || reply.lacks_offered_extent()) {
           has_page_failed_ = true;
@@ -390,6 +391,12 @@ bool GroupSync::needs_confirmation(const Extent& local) const {
 bool GroupSync::should_replace(const Extent& incoming, const Extent& local) const {
   Extent source_state = incoming;
   source_state.range = local.range;
+  const auto is_local = [&](const Extent& offered) {
+    return offered.disk == local.disk && offered.version == local.version;
+  };
+  if (is_late_write(context_, local) && std::ranges::any_of(offered_extents_, is_local)) {
+    return false;
+  }
   // A newer extent of the current session stays: its host retries it until every member has it, or
   // the next owner finds it in doubt here.
   return is_newer_extent(incoming, local) ||

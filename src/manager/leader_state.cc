@@ -27,9 +27,11 @@ LeaderState::LeaderState(EventLoop& loop, MetadataStore& metadata, Leadership& l
       released_writes(loop, metadata, leadership, catalog, peers, handover_window,
                       std::move(stored.released_writes)),
       feed(loop, catalog, peers, upgrade, released_writes, stored.secret),
+      host_processes(leadership, catalog, peers, stored.connection_numbers),
+      policy_members(loop, catalog, peers, host_processes, stored.secret),
       orphans(loop, catalog, peers, pool, leadership.get_leader().restore_epoch() != 0),
-      reconciler(catalog, writer, peers, feed, orphans, access, pool, config.name, stored.secret,
-                 leadership.get_leader().restore_epoch()),
+      reconciler(loop, catalog, writer, peers, feed, orphans, access, pool, config.name,
+                 stored.secret, leadership.get_leader().restore_epoch()),
       grants(loop, flows, pool, peers, epoch),
       shares(loop, catalog, writer, peers, feed, flows, upgrade, config.name,
              [this] { return list_unreported_hosts(*this); }),
@@ -50,12 +52,14 @@ void LeaderState::handle_connected(const Identity& peer) {
     // The connection may replace one whose end this manager has not seen.
     handle_disconnected(peer);
     host_processes.handle_host_connected(peer.name);
+    policy_members.handle_host_connected(peer.name);
     clients.handle_host_connected(peer.name);
     grants.handle_host_connected(peer.name);
     reconciler.handle_host_connected(peer.name);
   } else if (peer.role == Role::kServer) {
     snapshots.handle_disconnected(peer);
     orphans.schedule_scan(peer.name);
+    policy_members.handle_server_connected(peer.name);
   }
 }
 
@@ -87,6 +91,8 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
       grants.handle_report();
     }
   } else if (is_host && message.has_attachment_status_report()) {
+    // An agent of release 0.3.0 returns no `pb::HostConnection`.
+    host_processes.confirm_connection(peer.name);
     feed.handle_report(peer.name, message.attachment_status_report());
     exports.handle_report(peer.name, message.attachment_status_report());
     renewer.handle_report(message.attachment_status_report());
@@ -127,6 +133,8 @@ Result<> LeaderState::handle_message(const Identity& peer, const pb::ControlMess
   } else if (peer.role == Role::kServer && message.has_disk_size_request()) {
     peers.send_to_peer(peer.role, peer.name,
                        describe_disk_sizes(catalog, message.disk_size_request()));
+  } else if (peer.role == Role::kServer && message.has_policy_member_request()) {
+    policy_members.handle_request(peer.name, message.policy_member_request());
   } else if (peer.role == Role::kServer && message.has_space_hold_reply()) {
     space_holder.handle_reply(peer.name, message.space_hold_reply());
   } else if (peer.role == Role::kServer && message.has_exclusive_space_report()) {

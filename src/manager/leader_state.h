@@ -15,6 +15,7 @@
 #include "manager/peers/attachment_feed.h"
 #include "manager/peers/client_table.h"
 #include "manager/peers/host_process_table.h"
+#include "manager/peers/policy_member_feed.h"
 #include "manager/peers/revocation_feed.h"
 #include "manager/pool/copy_separator.h"
 #include "manager/pool/pool_monitor.h"
@@ -59,7 +60,8 @@ struct LeaderState {
   ReleasedWriteTable released_writes;
   AttachmentFeed feed;
   ClientTable clients{peers};
-  HostProcessTable host_processes{peers, epoch};
+  HostProcessTable host_processes;
+  PolicyMemberFeed policy_members;
   FailureTable failures{loop, flows, events};
   AccessTable access;
   OrphanTable orphans;

@@ -8,6 +8,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <span>
+#include <vector>
 
 #include "placement/cluster_map.h"
 
@@ -55,21 +56,29 @@ inline bool is_copy_deferred(const pb::Group& group, const pb::Member& member) {
          !is_full_copy(member) && !is_home_server(group, member.server());
 }
 
-/// Returns true if the pool can afford that the servers for which `is_leaving` holds serve
-/// `served_quarters` of their groups. At most a tenth of the machines may then be out by choice,
-/// and a fifth with the shares that servers on trial have left. Two machines always may. In a pool
-/// on one machine, each server counts as a machine.
-bool is_within_leave_limit(const pb::ClusterMap& map, absl::FunctionRef<bool(ServerId)> is_leaving,
-                           uint32_t served_quarters = 0);
+/// Returns true if the pool can afford that the slow `server` serves `served_quarters` of its
+/// groups: most machines still serve all of theirs, and the shares in service can carry
+/// `reserved_load`, which is in units of one server's capacity. The shares of two machines, or a
+/// tenth, may always be out. In a pool on one machine, each server counts as a machine.
+bool is_within_slow_leave_limit(const pb::ClusterMap& map, ServerId server,
+                                uint32_t served_quarters, double reserved_load);
 /// Fails unless the pool can spare `server`, which is up, beside `unavailable_servers`: each of its
-/// groups keeps a complete copy and a second server, and `is_within_leave_limit` holds. Also fails
-/// until the upgrade is finalized.
+/// groups keeps a complete copy and a second server, and at most two machines or a tenth are out by
+/// choice, or a fifth with the shares that servers on trial have left. Also fails until the upgrade
+/// is finalized.
 Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
                                std::span<const ServerId> unavailable_servers);
 /// Returns true if `group` keeps a complete copy and its machines without the slow member `server`,
-/// and no rebuild depends on that member.
+/// and neither a rebuild nor a takeover depends on that member.
 bool can_leave_group(const pb::ClusterMap& map, const pb::Group& group, ServerId server);
 bool can_leave_all_groups(const pb::ClusterMap& map, ServerId server);
+
+/// A slow server that has left all the groups that it can still serves those whose other home
+/// server left first, with all of their reads. In a *takeover*, that other server catches up, and
+/// stays instead. Returns the groups that even out these counts, from servers for which `is_late`
+/// holds to departing ones for which it does not.
+std::vector<GroupId> plan_takeovers(const pb::ClusterMap& map,
+                                    absl::FunctionRef<bool(ServerId)> is_late);
 
 /// These two edit the next map, before `reconcile_groups`.
 void start_planned_restart(pb::ClusterMap& next, const PlannedRestart& restart);

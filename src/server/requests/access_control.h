@@ -13,6 +13,7 @@
 #include "protocol/metadata_keys.h"
 #include "runtime/event_loop.h"
 #include "runtime/metadata_store.h"
+#include "server/limits/policy_member_cache.h"
 #include "server/membership/log_cursor.h"
 #include "server/requests/revocation_table.h"
 
@@ -36,6 +37,11 @@ class AccessControl {
   /// Raises the disk's fence and authorizes the session on this process. Fails with
   /// `ErrorCode::kConflict` if another session owns the disk.
   Result<> open_session(const pb::OpenRequest& request, const std::string& host_name);
+  /// Returns true if `request` has an attach epoch from before the restore of `restore_epoch`, and
+  /// would fence another host's session that no revocation has ended. The etcd of a lost site may
+  /// have issued that epoch, so it must wait for the restored manager's revocation.
+  bool is_unconfirmed_takeover(const pb::OpenRequest& request, const std::string& host_name,
+                               uint32_t restore_epoch) const;
   /// Returns true if `session` is the first, and so the lowest, writing session of `disk` that this
   /// process has authorized.
   bool is_first_session(DiskId disk, Session session) const {
@@ -62,6 +68,7 @@ class AccessControl {
   uint32_t get_minimum_attach_epoch(DiskId disk) const;
   /// Returns an empty string unless a host has opened the disk on this process, and still may.
   std::string get_owner_name(DiskId disk) const;
+  PolicyMemberCache& get_policy_members() { return policy_members_; }
   SessionHistory& get_history() { return history_; }
   LayerRegistry& get_layers() { return history_.get_layers(); }
 
@@ -101,6 +108,7 @@ class AccessControl {
   /// When each read-only session was opened, ascending.
   std::deque<std::pair<Time, DiskId>> reader_open_times_;
   RevocationTable revocations_{store_, history_};
+  PolicyMemberCache policy_members_{loop_};
   Timer poll_timer_;
   Lifetime lifetime_;
 };

@@ -58,6 +58,9 @@ constexpr int kSecretBytes = 32;
 /// saturated. Further threads only take cores from the VMs. See journal/agent-speed.md.
 constexpr OffloadThreshold kHostOffloadThreshold{.utilization = 0.5};
 constexpr uint32_t kMaxHostThreadCount = 3;
+/// Below this utilization, a server's threads add CPU time and no throughput. See
+/// journal/server-cpu-at-fleet-rates.md.
+constexpr OffloadThreshold kServerOffloadThreshold{.utilization = 0.97};
 
 std::string generate_secret() {
   std::string secret(kSecretBytes, '\0');
@@ -134,6 +137,8 @@ class NodeProcess {
     }
     if (self_.role == NodeRole::kHost) {
       network_config.offload_threshold = kHostOffloadThreshold;
+    } else if (self_.role == NodeRole::kServer) {
+      network_config.offload_threshold = kServerOffloadThreshold;
     }
     if (self_.has_group_access) {
       socket_guard_.emplace(geteuid(), self_.socket_directory);
@@ -230,6 +235,7 @@ class NodeProcess {
                                    .get_cpu_time = read_thread_cpu_time,
                                    .revocations = revocations_->get_list()},
                                   [this](const Error& error) { stop_with_error(error); });
+    loop_->set_delay_tolerance([&] { return server->compute_delay_tolerance(); });
     loop_->handle_signal(SIGTERM, [&] { server->prepare_stop([this] { loop_->stop(); }); });
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {

@@ -12,8 +12,8 @@ namespace flowdisk {
 
 /// The operations that one loop iteration has started go to a thread when both values are reached.
 struct StorageOffloadThreshold {
-  /// Above that of the sockets, so the threads start only if the loop is the limit without its
-  /// socket calls. They add CPU time. See journal/write-regression.md.
+  /// The threads add CPU time, so they start only if the loop is the limit. See
+  /// journal/write-regression.md.
   double utilization = 0.97;
   /// Less work costs the loop less than the wake-up of a thread. Does not apply to the reads while
   /// their thread is busy.

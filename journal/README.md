@@ -16,6 +16,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [A catch-up that follows the missed writes](catch-up-journal.md)
 - [Checkpoints and starts with 12,000 disks and 92 TB](checkpoint-steps.md)
 - [Edits of the cluster file](cluster-file-edits.md)
+- [The writes of many disks share a commit's flushes](commit-delay.md)
 - [A host's cost does not depend on the number of servers (GROW-1)](connection-cost.md)
 - [Contradictions in the documents of 0.3.0](contradictions.md)
 - [Format 2 as the default, and the conversion of existing stores](converting-stores.md)
@@ -28,11 +29,14 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [An etcd member that starts without data](etcd-member-rejoin.md)
 - [One slow etcd request failed `cluster up`](etcd-timeout-at-cluster-up.md)
 - [A new etcd cluster token for each bootstrap](etcd-token.md)
+- [A loop that is short of CPU time handles its events in batches](event-batching.md)
 - [The identity of an export](export-identity.md)
 - [The speed of an incremental export](export-speed.md)
 - [Where the time of a failover went](failover-stalls.md)
 - [A flow kept the charge of its former weight](fair-queue-weight-changes.md)
 - [A joining member copies only the fences that differ](fence-digests.md)
+- [Fewer packets on connections that carry few requests](fewer-packets.md)
+- [Zeros ahead of the log in a file that was never written](file-initialization.md)
 - [Upgrades that can be undone, and certificates that renew in place](finalizing-upgrades.md)
 - [Format 1 on the code of format 2](first-format-on-shared-code.md)
 - [Why 107,100 seeds missed the loss through shedding](forgotten-substitutes.md)
@@ -40,6 +44,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [What the front ends cost](front-end-profile.md)
 - [Grants held a rising load down](grants-after-a-rise.md)
 - [The default group count follows the servers](group-count.md)
+- [An agent offloads only batches of 400 us](host-offload-threshold.md)
 - [One verification for every image file](image-verification.md)
 - [The size of the index's cache](index-cache-size.md)
 - [The index on the device](index-on-the-device.md)
@@ -49,6 +54,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Revoking keys](key-revocation.md)
 - [192 servers](large-pools.md)
 - [What limits 1 MiB requests](large-requests.md)
+- [A server's share follows its write latency at its own load](latency-at-equal-load.md)
 - [Latency histograms and the diagnosis of a disk](latency-histograms.md)
 - [Layers: the data plane of snapshots and clones](layers.md)
 - [Leaves at full size](leaves-at-full-size.md)
@@ -56,6 +62,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [A path that a stored domain can keep](libvirt-hook.md)
 - [One ledger for an aggregated limit](limit-ledger.md)
 - [The limiter](limiter.md)
+- [The program is linked with ThinLTO](link-time-optimization.md)
 - [Live migration](live-migration.md)
 - [The load generator and the checker](load-generator.md)
 - [Why 400 hosts on one machine missed their windows](local-fleet.md)
@@ -104,6 +111,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [The seeds of 0.3.0](seeds-of-0.3.0.md)
 - [A selfish tenant and one failure](selfish-tenants.md)
 - [The logic thread after format 2: a flat table stays, allocators and prefetching do not](server-allocator-and-prefetch.md)
+- [A server's CPU time at a fleet's request rates](server-cpu-at-fleet-rates.md)
 - [Data bytes leave the server's logic thread](server-speed.md)
 - [The simulated Unix socket hid its peer's close](simulated-socket-hid-a-close.md)
 - [One seed, two runs](simulator-determinism.md)
@@ -113,6 +121,8 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Evicting a slow server](slow-server-eviction.md)
 - [Several slow servers at once](slow-server-leaves.md)
 - [Two thresholds of slow servers that a change of timing exposed](slow-server-thresholds.md)
+- [The slow third on real processes](slow-third-on-processes.md)
+- [A slow third of the servers](slow-third.md)
 - [The control plane of snapshots](snapshot-catalog.md)
 - [Layers on the servers: the port from the archive](snapshot-port-servers.md)
 - [Porting the control plane of snapshots](snapshot-port.md)
@@ -209,7 +219,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-33: A write is lost after a rollback that no running node can notice (open)](STALE-33-undetectable-rollback.md)
 - [STALE-35: the handover window dropped an honest host's log](STALE-35-closed-handover-window.md)
 - [STALE-36: Servers skipped an honest replay in a sealed layer](STALE-36-replay-skipped-in-sealed-layer.md)
-- [STALE-37 and STALE-38 (open): a late replay log protects only the disk's next owner](STALE-37-late-replay-log.md)
+- [STALE-37 and STALE-38: a late replay log protected only the disk's next owner](STALE-37-late-replay-log.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair
@@ -435,12 +445,13 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-29: windows miss after the eviction of a slow server](QOS-29-misses-after-an-eviction.md)
 - [QOS-31: a low first estimate of a device stays](QOS-31-low-first-estimate.md)
 - [QOS-32: an idle server with a very slow CPU is evicted beside a hot disk (open)](QOS-32-idle-server-looks-late.md)
-- [QOS-34: hot blocks wait for one commit after another (open)](QOS-34-late-server-and-hot-blocks.md)
+- [QOS-34: hot blocks wait for one commit after another](QOS-34-late-server-and-hot-blocks.md)
 - [QOS-40: an agent's outage had no event](QOS-40-late-resends.md)
 - [QOS-50: a late leave after irregular pauses](QOS-50-irregular-pauses.md)
 - [QOS-51: a disk with a backlog stayed last at the devices](QOS-51-backlog-in-a-full-pool.md)
 - [QOS-52: a disk that pauses misses its aggregated reservation, and nothing reports it](QOS-52-share-after-a-pause.md)
 - [QOS-53: 400 greedy disks on one host cut its reserved disk to 0 IOPS](QOS-53-storm-on-one-host.md)
+- [QOS-55: a device with writes of 60 ms keeps its groups](QOS-55-device-with-slow-writes.md)
 - [QOS-60: the main job misses windows on starved machines (open)](QOS-60-starved-hosts.md)
 - [QOS-62: a storm's onset can take the p99 beyond its goal (open)](QOS-62-onset-of-a-storm.md)
 
@@ -541,7 +552,10 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [RESTORE-53: `orphan delete` destroys a clone before all scans](RESTORE-53-early-orphan-deletion.md)
 - [RESTORE-57: A backup repeated a purge that an earlier restore had undone](RESTORE-57-replayed-purge.md)
 - [RESTORE-58: A second restore truncated a disk that `orphan recover` had enlarged](RESTORE-58-truncated-orphan.md)
-- [RESTORE-60 and RESTORE-61 (open): a second restore and a returned disk with a clone](RESTORE-60-snapshot-of-a-returned-disk.md)
+- [RESTORE-59: An agent of 0.3.0 took the attach epoch of a restore for a takeover](RESTORE-59-renewal-of-an-old-agent.md)
+- [RESTORE-60 and RESTORE-61: a second restore and a returned disk with a clone](RESTORE-60-snapshot-of-a-returned-disk.md)
+- [RESTORE-62 and ACCESS-14: A detachment before the servers' reports hid a fence](RESTORE-62-early-detachment.md)
+- [RESTORE-63: A second restore truncated a size that the first had taken from the host](RESTORE-63-reported-resize.md)
 
 ### SNAP: snapshots
 
@@ -567,7 +581,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 ### ACCESS: what a key may do
 
 - [ACCESS-1: A host that had lost a disk could still erase it](ACCESS-1-replay-log-of-a-former-owner.md)
-- [ACCESS-2 (open): A disk's host can erase its snapshots, and other hosts' clones](ACCESS-2-replay-into-sealed-layer.md)
+- [ACCESS-2 (partly fixed): A disk's host could erase its snapshots, and other hosts' clones](ACCESS-2-replay-into-sealed-layer.md)
 - [ACCESS-3: A snapshot's reader could make servers exit](ACCESS-3-replay-of-a-reader.md)
 - [ACCESS-4: one frame took 1.2 GiB on a server](ACCESS-4-parsed-size.md)
 - [ACCESS-5: a former member's host sets an aggregated limit for all others](ACCESS-5-forged-rates.md)
@@ -576,6 +590,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [ACCESS-8: Servers did not know a disk's size](ACCESS-8-writes-beyond-the-disk.md)
 - [ACCESS-9: a hook key read any disk's record](ACCESS-9-hook-reads-record.md)
 - [ACCESS-12: After a restore, a hook attached a disk that another host had used last](ACCESS-12-hook-after-restore.md)
+- [ACCESS-13: During a restore, the hook of the backup's owner took the disk back](ACCESS-13-hook-of-the-backups-owner.md)
 
 ### WEB: the dashboard
 

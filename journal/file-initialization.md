@@ -42,6 +42,11 @@ It saves latency, and no CPU time at a fixed rate: faster commits are smaller an
 
 **Its cost:** each block of the file is written twice in its first use, unless the commits exceed 256 KiB. A sparse file takes up to 6 MiB more.
 
+## A fault of the first version
+
+An independent tester filled the file system of a store that uses only a prefix of its file. The zeros went beyond that prefix, and took the space that it leaves to others; with a sparse file, the server then ended with `ENOSPC`.
+A file for which its file system lacks room is now not initialized (`AddsNoBlockToAFileThatExceedsItsFileSystem`).
+
 ## Tests
 
 `InitializingStorageTest` completes reads and writes in random order, fails the initialization, and reports data as a hole. `FileInitializationTest` uses the real file system.

@@ -1,6 +1,7 @@
 #include "linux/files/initializing_storage.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <deque>
 #include <random>
@@ -155,6 +156,20 @@ TEST_F(FileInitializationTest, WritesTheHolesAfterASmallWrite) {
   EXPECT_TRUE(await_result([&](auto done) { storage->write_durably(0, data, done); }));
   run_until([&] { return !find_unwritten_chunks(file)[1]; });
   EXPECT_THAT(find_unwritten_chunks(file), ElementsAre(false, false, true, true, false, true));
+}
+
+TEST_F(FileInitializationTest, AddsNoBlockToAFileThatExceedsItsFileSystem) {
+  const std::string path = get_path("device");
+  const uint64_t file_bytes = 2 * std::filesystem::space(directory).capacity;
+  const auto storage = open_file_storage(*loop, path, file_bytes).value();
+  const Buffer data = create_data(kStorageAlignment, 1);
+  // The second write would wait for the initialization of its chunk.
+  for (const uint64_t offset : {uint64_t{0}, kChunkBytes}) {
+    EXPECT_TRUE(await_result([&](auto done) { storage->write_durably(offset, data, done); }));
+  }
+  struct stat status{};
+  ASSERT_EQ(stat(path.c_str(), &status), 0);
+  EXPECT_LT(status.st_blocks * S_BLKSIZE, kChunkBytes);
 }
 
 }  // namespace

@@ -287,3 +287,52 @@ The second run, at a third of the load, gave no result. An etcd member of the fi
 
 **What stands in the way:** a third of these servers are slow at once, and only a tenth may leave. Beside them, a hot block's reads and writes run in turn. The build that ran them together met 2 to 6 points more on the quarter of the pool, with its other changes.
 Running them together needs a stored copy of each passed read that survives an agent's restart, a failed earlier write and a migration. No scheduler helps a host that loses half of its CPU time.
+
+## The seventh question
+
+The next changes are a judgement of servers by their latency, and less work per request. Both need facts that only these machines have: how a server's write latency follows its stolen time from second to second,
+and how many packets and device writes a request costs beside a tunnel and a virtual drive. An eighth of the pool gives them, with 7697a3b1, 278259cf and 6324e461 in turn.
+
+## An eighth of the pool, at 6324e461
+
+`scenarios/machines/dunvale-unequal.toml` ran on 18 servers, with 52 hosts on 13 machines and no fault, once for each build and in this order. **This set was quiet:** two servers lost over a quarter of their CPU time.
+
+| | 6324e461 | 278259cf | 7697a3b1 | Limit |
+| --- | --- | --- | --- | --- |
+| windows met: all; on hosts that lost under a quarter | 99.65; 99.63% | 96.55; 99.97% | 96.50; 99.49% | 100% |
+| device units/s in the storm | 199,000 | 173,000 | 169,000 | 225,000 |
+| P1 to P4; longest stall | held; 3.8 s | held; 6.0 s | held; 7.2 s | |
+| runs of missed windows with an event | 7 of 7 | **19 of 21** | 25 of 25 | |
+| disks attached: half, 90%, the last, s | 2.1, 2.2, 2.5 | 6.9, 7.2, 7.3 | 3.9, 4.0, 4.0 | |
+| read; write in the agent, p50 and p99 in ms | 4.7, 66; 11, 310 | 4.7, 73; 12, 207 | 4.1, 64; 10, 169 | 3; 4 |
+| *Cores of 8: flowdisk computes, flowdisk in the kernel, other, stolen, idle* | | | | |
+| the most idle 90% of the servers | 0.37, 0.33, 1.66, 0.79, 4.56 | 0.37, 0.33, 1.64, 0.82, 4.55 | 0.48, 0.34, 1.61, 0.68, 4.59 | |
+| the most idle 90% of the host machines | 0.50, 0.51, 1.27, 0.86, 4.02 | 0.49, 0.50, 1.23, 1.04, 3.89 | 0.73, 0.54, 1.18, 0.96, 3.73 | |
+
+- **A server's latency follows its stolen time, and only partly its load.** A write takes 9 to 15 ms on a healthy server, 24 ms at 2.5 stolen cores, and 40 to 165 ms at 3.4 to 4.5. The worst server took 55 ms under the idle load already.
+  It gave up half of its groups only 8 s after the load had risen, and still took 50 to 60 ms then. The first column's misses are in those seconds.
+- The other two columns missed mostly on one host machine, whose agents needed half as much CPU time again for each request. Their events mostly name `queue_depth`, which is not the true cause.
+- A server at 11,000 units/s receives 13,400 packets a second and sends 12,100. Its drive does 7,400 reads, 1,400 writes and 730 flushes. flowdisk takes 0.7 cores of the machine's 2.4.
+
+## The eighth question
+
+Servers now leave by their write latency, as many as the others' capacity allows, and a loop that loses its CPU time batches its events. The simulator and one machine only imitate stolen time, and have no tunnel.
+Do these changes help beside the real one, and do they hold with the main job's faults? A quarter of the pool answers that while they can still be changed.
+
+## A quarter of the pool, with the first versions
+
+34 servers served 100 hosts on 25 machines. The leader was killed at 22 s, 12 hosts lost their paths from 30 to 57 s, one of four coordinators was killed at 40 s, and a server at 48 s.
+The new build was a merge of the unfinished changes. In its second run, every other server had `io_threads = 0`. **This set was quiet too, so it shows no gain in the windows.**
+
+| In this order | New | 278259cf | New |
+| --- | --- | --- | --- |
+| servers that lost over a quarter of their CPU time | 1 | 5 | 1 |
+| windows met: all; on hosts that lost under a quarter | 99.82; 100% | 99.54; 100% | 99.89; 100% |
+| device units/s in the storm, of 421,000 | 323,000 | 320,000 | 353,000 |
+| P1 to P4, and an event for each miss; longest stall | held; 7.2 s | held; 7.0 s | held; 5.5 s |
+| running servers that left all of their groups | 2, for 13 and 14 s | 0 | 2, for 14 and 19 s |
+| median write in the agent, ms | 12.5 | 16.7 | 13.9 |
+| cores of a server: flowdisk; other; its drive is busy | 0.69; 1.65; 70% | 0.72; 1.76; 84% | 0.70; 1.69; 70% |
+| cores of four agents | 0.95 | 1.02 | 0.99 |
+
+Without I/O threads, servers that lost over two cores took 21.9 ms for a write, against 18.8 ms with them, so the default stays.

@@ -120,6 +120,36 @@ TEST_F(DetachedLog, ProtectsASnapshotAfterAForcedDetachmentThatTheHostAnswers) {
   expect_no_older_data("vm@b");
 }
 
+// The seal precedes the replay, so the servers must still apply it in the sealed layer (STALE-36).
+TEST_F(DetachedLog, OfASilentHostReachesTheLayerOfAnEarlierSnapshot) {
+  pool.get_host(0).crash();
+  // No server can confirm the revocation, so the reply would take seconds.
+  pool.start_request("disks/vm/detach", {{"force", true}});
+  ASSERT_TRUE(pool.wait_until([&] { return pool.get_json("disks/vm").at("host").is_null(); }));
+  crash_server_host_and_leader();
+  pool.take_snapshot("vm@b");
+  pool.get_host(0).start();
+  pool.run_for(3s);
+  expect_no_older_data("vm");
+}
+
+TEST_F(DetachedLog, StaysInEtcdOnceItIsAtRisk) {
+  pool.detach_export("vm");
+  server.crash();
+  pool.run_for(2s);
+  pool.get_host(0).crash();
+  for (ServerNode* node : pool.get_servers()) {
+    node->frame_filter = nullptr;
+  }
+  pool.get_network().heal_all();
+  pool.get_network().reset_connections({});
+  pool.find_leader()->restart();
+  pool.run_for(10s);
+  ASSERT_TRUE(pool.wait_until_replicated());
+  pool.run_for(20s);
+  EXPECT_EQ(count_stored_batches(), 1);
+}
+
 TEST_F(DetachedLog, LeavesEtcdOnceThePoolHasBeenSettled) {
   pool.detach_export("vm");
   pool.get_host(0).crash();
@@ -163,6 +193,37 @@ TEST_F(DetachedLog, KeepsThePartnerFromBeingAbandoned) {
   pool.run_for(30s);
   EXPECT_THAT(pool.get_refusal("POST", "servers/server-0/abandon"),
               testing::HasSubstr("the last writes of disk 'vm'"));
+}
+
+TEST(LogsOfManyDetachedDisks, ShareTheirTransactions) {
+  constexpr size_t kDiskCount = 50;
+  SnapshotPool pool({.metadata = {.latency = {15ms, 15ms}}});
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    pool.add_disk({.name = fmt::format("vm-{}", index), .size_bytes = kMiB});
+  }
+  for (const ServerNode* node : pool.get_servers()) {
+    pool.get_network().block_both_ways({node->get_name(), SimMetadata::kMachine});
+  }
+  for (const auto& disk : pool.get_disks()) {
+    ASSERT_TRUE(disk->write_range(kBlock));
+    disk->get_client().close();
+  }
+  for (size_t index = 0; index < kDiskCount; ++index) {
+    pool.start_request(fmt::format("disks/vm-{}/detach", index), nlohmann::json::object());
+  }
+  ASSERT_TRUE(pool.wait_until([&] { return pool.count_keys(kReleasedWritePrefix) == kDiskCount; }));
+  // The host reports all logs as at risk at once.
+  pool.run_for(5s);
+  for (ServerNode* node : pool.get_servers()) {
+    node->crash();
+  }
+  pool.run_for(5s);
+  std::set<int64_t> revisions;
+  const std::string prefix(kReleasedWritePrefix);
+  for (const MetadataEntry& entry : pool.get_metadata().read_now({prefix, prefix + '~'})) {
+    revisions.insert(entry.revision);
+  }
+  EXPECT_LT(revisions.size(), kDiskCount / 2);
 }
 
 }  // namespace

@@ -166,6 +166,22 @@ TEST_F(RestoreIdentity, OrphanKeepsTheSizeOfItsRecovery) {
   EXPECT_EQ(pool.get_json("disks/grown").at("size_bytes"), 4 * kMiB);
 }
 
+TEST_F(RestoreIdentity, SizeThatOnlyAHostHasReportedOutlastsTheNextRestore) {
+  pool.attach_export("vm");
+  backup = read_metadata(pool);
+  pool.isolate_machines({"server-0", "server-1", "server-2", "server-3"});
+  resize_disk("vm", 2 * kMiB);
+  crash_managers(pool);
+  erase_metadata(pool);
+  pool.get_network().reset_connections({});
+  pool.get_network().heal_all();
+  restore_backup(0s);
+  ASSERT_EQ(pool.get_json("disks/vm").at("size_bytes"), 2 * kMiB);
+  pool.detach_export("vm");
+  restore_backup();
+  EXPECT_EQ(pool.get_json("disks/vm").at("size_bytes"), 2 * kMiB);
+}
+
 TEST_F(RestoreIdentity, FirstOwnerDoesNotWaitForTheSealerOfAnUnusedDisk) {
   pool.take_snapshot("blank@a");
   const Time start_time = pool.get_simulation().now();
@@ -185,27 +201,47 @@ TEST_F(RestoreIdentity, HookOfTheBackupsLastHostDoesNotAttachADiskThatWasUsedEls
   EXPECT_EQ(attach_as_hook("vm"), 200);
 }
 
-TEST_F(RestoreIdentity, HookOfTheBackupsOwnerGainsNoAccessBeforeTheScansEnd) {
-  pool.attach_export("vm", "host-1");
-  backup = read_metadata(pool);
-  pool.detach_export("vm", "host-1");
-  pool.write_text("vm", "nnnn");
-  pool.get_host(1).restart();
-  bool drops_reports = true;
-  pool.get_manager(0).frame_filter = [&](const Identity&, const Frame& frame) {
-    pb::ControlMessage message;
-    return drops_reports && frame.parse(message) && message.has_orphan_report() ? kDropFrame
-                                                                                : kDeliverFrame;
-  };
-  restore_backup();
-  ASSERT_EQ(pool.get_json("disks/vm").at("host"), "host-1");
+/// The backup has "vm" on host-1, and host-0 has written to it since. No scan has ended.
+class FormerOwnerOfTheBackup : public RestoreIdentity {
+ protected:
+  FormerOwnerOfTheBackup() {
+    pool.attach_export("vm", "host-1");
+    backup = read_metadata(pool);
+    pool.detach_export("vm", "host-1");
+    pool.write_text("vm", "nnnn");
+    // A new agent does not remember its release of the disk.
+    pool.get_host(1).restart();
+    pool.get_manager(0).frame_filter = [](const Identity&, const Frame& frame) {
+      pb::ControlMessage message;
+      return frame.parse(message) && message.has_orphan_report() ? kDropFrame : kDeliverFrame;
+    };
+    restore_backup();
+    EXPECT_EQ(pool.get_json("disks/vm").at("host"), "host-1");
+  }
+
+  void finish_scans() {
+    pool.get_manager(0).frame_filter = nullptr;
+    pool.get_manager(0).restart();
+    pool.run_for(10s);
+    EXPECT_EQ(pool.get_json("disks/vm").at("host"), nullptr);
+  }
+};
+
+TEST_F(FormerOwnerOfTheBackup, GainsNoAccessByAnAttachment) {
   const Json body{{"domain_uuid", "invented"}};
   EXPECT_EQ(attach_as_hook("vm", body), 409);
-  drops_reports = false;
-  pool.get_manager(0).restart();
-  pool.run_for(10s);
-  ASSERT_EQ(pool.get_json("disks/vm").at("host"), nullptr);
+  finish_scans();
   EXPECT_EQ(attach_as_hook("vm", body), 403);
+}
+
+TEST_F(FormerOwnerOfTheBackup, GainsNoAccessByADetachment) {
+  // The agent expects a client for 20 s.
+  pool.run_for(20s);
+  EXPECT_THAT(pool.get_refusal("POST", "disks/vm/detach", {{"host", "host-1"}}),
+              testing::HasSubstr("have changed after the restored backup"));
+  finish_scans();
+  EXPECT_THAT(pool.get_json("disks/vm").at("fenced_hosts"), ElementsAre("host-1"));
+  EXPECT_EQ(attach_as_hook("vm"), 403);
 }
 
 /// A restore undoes a command that no server has stored. The next one has a backup of that command.

@@ -25,14 +25,47 @@ bool may_take_effect(const ServerContext& context, const Extent& write) {
                                 context.access.get_owner_name(write.disk).empty());
 }
 
+/// Returns true if `local` is a write in doubt that a rollback may have removed from `complete`.
+bool may_be_rolled_back(const ServerContext& context, GroupId group, const Extent& complete,
+                        const Extent& local) {
+  return local.is_in_doubt && local.version > complete.version &&
+         (local.kind != ExtentKind::kZero || complete.kind != ExtentKind::kZero) &&
+         is_uncompared(context.maps.get_map().groups(static_cast<int>(group)),
+                       context.maps.get_own_id());
+}
+
 }  // namespace
+
+bool is_late_write(const ServerContext& context, const Extent& write) {
+  return write.is_in_doubt && write.kind != ExtentKind::kLost && !write.is_torn &&
+         write.version.session < context.store.get_fence(write.disk);
+}
+
+std::vector<Extent> list_late_writes(const ServerContext& context, GroupId group,
+                                     const Extent& complete) {
+  if (!is_uncompared(context.maps.get_map().groups(static_cast<int>(group)),
+                     context.maps.get_own_id()) ||
+      context.access.is_deleted(complete.disk)) {
+    return {};
+  }
+  std::vector<Extent> extents;
+  const auto add_extent = [&](const Extent& local) {
+    // The version of a later session may be its repair of older data.
+    if (is_late_write(context, local) && (local.version.session < complete.version.session ||
+                                          may_be_rolled_back(context, group, complete, local))) {
+      extents.push_back(local);
+    }
+    return true;
+  };
+  // No retained version, because the owner rewrites the first one of a sector that it gets.
+  context.store.visit_extents(group, {complete.disk, complete.range.offset},
+                              {complete.disk, complete.range.end()}, add_extent);
+  return extents;
+}
 
 void report_discarded_write(const ServerContext& context, GroupId group, const Extent& complete,
                             const Extent& local) {
-  if (local.is_in_doubt && local.version > complete.version &&
-      (local.kind != ExtentKind::kZero || complete.kind != ExtentKind::kZero) &&
-      is_uncompared(context.maps.get_map().groups(static_cast<int>(group)),
-                    context.maps.get_own_id()) &&
+  if (may_be_rolled_back(context, group, complete, local) &&
       context.rollbacks.discard_times.insert_or_assign(local.disk, context.loop.now()).second) {
     spdlog::warn(
         "discarding a write in doubt of disk {:x} that group {} has continued without, at offset "
@@ -83,6 +116,18 @@ bool replaces_confirmed_version(const ServerContext& context, GroupId group, Ext
   return !list_rolled_back_versions(context, group, complete).empty();
 }
 
+pb::SyncRequest create_offer_request(const CopySource& receiver, std::span<const Extent> extents) {
+  pb::SyncRequest request;
+  pb::ScanRequest& scan = *request.mutable_scan();
+  encode_group_epoch(receiver, scan.mutable_group());
+  encode_key({.offset = kSectorBytes}, scan.mutable_end());
+  for (const Extent& extent : extents) {
+    encode_extent(extent,
+                  extent.is_in_doubt ? scan.add_offered_doubts() : scan.add_offered_extents());
+  }
+  return request;
+}
+
 RollbackRepair::RollbackRepair(const ServerContext& context, PeerLinks& links)
     : context_(context), links_(links) {
   context.rollbacks.handle_offer = std::bind_front(&RollbackRepair::handle_offer, this);
@@ -90,17 +135,23 @@ RollbackRepair::RollbackRepair(const ServerContext& context, PeerLinks& links)
 
 bool RollbackRepair::handle_offer(ServerId sender, const pb::GroupEpoch& group,
                                   const Extent& offered) {
-  if (context_.access.is_deleted(offered.disk) || !may_take_effect(context_, offered) ||
-      !check_extent(group.group(), offered)) {
+  if (context_.access.is_deleted(offered.disk)) {
     return false;
   }
-  start_copy({.group = group.group(),
-              .group_epoch = group.epoch(),
-              .server = sender,
-              .is_urgent = true,
-              .is_repair = true,
-              .version = offered.version},
-             offered);
+  const CopySource source{.group = group.group(),
+                          .group_epoch = group.epoch(),
+                          .server = sender,
+                          .is_urgent = true,
+                          .is_repair = true,
+                          .version = offered.version};
+  if (is_late_write(context_, offered)) {
+    return relay_.handle_offer(source, offered);
+  }
+  if (!may_take_effect(context_, offered) || !check_extent(group.group(), offered)) {
+    return false;
+  }
+  relay_.forget_doubts(group.group(), offered);
+  start_copy(source, offered);
   return true;
 }
 

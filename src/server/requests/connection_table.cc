@@ -30,6 +30,7 @@ ConnectionTable::ConnectionTable(const ServerContext& context, Network& network,
       speed_(speed),
       membership_(membership),
       forwarder_(context.loop, network) {
+  context.rollbacks.send_to_host = std::bind_front(&ConnectionTable::send_to_host, this);
   sweep_timer_.start_after(kDataLinkSilenceTimeout);
 }
 
@@ -103,6 +104,19 @@ void ConnectionTable::notify_hosts_since(Time frame_time) {
     if (!connection->host_name.empty() && connection->frame_time >= frame_time) {
       connection->send(MessageType::kClient, notice);
     }
+  }
+}
+
+void ConnectionTable::send_to_host(const std::string& host_name, const pb::ClientMessage& message) {
+  InboundConnection* latest = nullptr;
+  for (const auto& [id, connection] : connections_) {
+    if (!host_name.empty() && connection->host_name == host_name &&
+        (latest == nullptr || connection->activity_number > latest->activity_number)) {
+      latest = connection.get();
+    }
+  }
+  if (latest != nullptr) {
+    latest->send(MessageType::kClient, message);
   }
 }
 
@@ -244,8 +258,9 @@ Result<> ConnectionTable::handle_client_message(uint64_t id, const SharedConnect
   }
   if (message.has_policy_demands() && !connection->host_name.empty()) {
     pb::ClientMessage reply;
-    *reply.mutable_policy_demands() =
-        policy_demands_.exchange_demands(connection->host_name, message.policy_demands());
+    *reply.mutable_policy_demands() = policy_demands_.exchange_demands(
+        connection->host_name, context_.access.get_policy_members().filter_demands(
+                                   connection->host_name, message.policy_demands()));
     connection->send(MessageType::kClient, reply);
     return {};
   }

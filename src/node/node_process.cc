@@ -55,8 +55,9 @@ Duration read_thread_cpu_time() {
 
 constexpr int kSecretBytes = 32;
 /// An agent's few deep connections move in batches, so its loop limits the rate long before it is
-/// saturated. Further threads only take cores from the VMs. See journal/agent-speed.md.
-constexpr OffloadThreshold kHostOffloadThreshold{.utilization = 0.5};
+/// saturated. A shorter batch does not pay for the wake-up of a thread, and further threads only
+/// take cores from the VMs. See journal/host-offload-threshold.md.
+constexpr OffloadThreshold kHostOffloadThreshold{.batch_duration = 400us, .utilization = 0.5};
 constexpr uint32_t kMaxHostThreadCount = 3;
 /// Below this utilization, a server's threads add CPU time and no throughput. See
 /// journal/server-cpu-at-fleet-rates.md.

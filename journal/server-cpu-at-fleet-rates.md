@@ -70,6 +70,24 @@ An eighth of `local-fleet.toml` on four cores (50 hosts, 3 servers of 15,000 uni
 The agents limit the first table's job, so the servers' threads only added wake-ups. A server that is the limit stays above 97% with its threads.
 In the same series, `light` took 80 us from 80% and **106** from 97%, with 17 us on other threads. The likely cause is the capacity probe, whose period of 5 s equalled that of the alternation; it was not traced.
 
+## Result
+
+**The goal of half is missed.** 960c5fc4 against 0.3.0, with the device model, on four reserved cores of an overloaded machine, where the drive's kernel workers waited for a core. Medians of five and three alternating runs of 1 s.
+
+| Job | Build | Requests/s | CPU us per unit | p50; p99, ms |
+| --- | --- | --- | --- | --- |
+| `light`, tmpfs | 0.3.0 | 7,000 | 84 (81-86) | 0.34; 3.7 |
+| | new | 7,000 | 80 (78-85) | 0.34; 3.0 |
+| `light`, new file on ext4 on a loop device | 0.3.0 | 7,000 | 61 (55-65) | 6.5; 58 |
+| | new | 7,000 | 49 (39-58) | 4.8; 43 |
+| only writes, there | 0.3.0 | 8,000 | 58 (58-59) | 15.8; 43 |
+| | new | 8,000 | **60** (60-61) | 11.3; 32 |
+| two writers at depth 1, there | 0.3.0 | 130 | 388 (370-409) | 14.2; 33 |
+| | new | 327 | 255 (242-296) | 4.9; 23 |
+
+On 34 separate machines, few of which were starved, two runs alternated with one of 0.3.0. They had other changes too. A server took 0.69 cores against 0.71, and the rest of its machine 1.65 against 1.76.
+Its drive was 70% busy instead of 84%, and the median write took 12.5 and 13.9 ms instead of 16.7. `io_threads = 0` on half of the servers gained nothing on the starved ones.
+
 ## Tried without gain
 
 Five servers ran at the same time on the same two cores, at 3,000 requests/s each. Medians of seven intervals, relative to the unchanged build, whose second instance had 0.98:
@@ -79,6 +97,8 @@ Five servers ran at the same time on the same two cores, at 3,000 requests/s eac
 | the heap on huge pages | 0.98; 0.96 in the servers for saturating writes |
 | ThinLTO, without a PLT or position-independent code | 0.97 |
 | both | 0.96 |
+
+ThinLTO did gain in saturating jobs; see [link-time optimization](link-time-optimization.md).
 
 ## What remains
 

@@ -21,7 +21,7 @@ No function of ours had over 1.4%. The bug fixes since 0.3.0 cost nothing that t
 
 | Change | Gain | Cost |
 | --- | --- | --- |
-| Batches of events, below | 27 to 39% | latency, so only while CPU time is short |
+| Batches of events, below (removed) | 27 to 39% | latency, and half of the rate of an unreserved writer at depth 1 |
 | Sockets move to threads at 97% of utilization instead of 80%, below | 16% for saturating writes | a higher median at 75,000 units/s |
 | [Commit delay](commit-delay.md) | 10 to 13% on ext4, and half of the flushes | up to 0.5 ms for a write while many disks write |
 | [Initialized file](file-initialization.md) | a third to a half of a write's latency in a new file | each block is written twice at first |
@@ -39,8 +39,8 @@ A fixed minimum interval between the loop's iterations, at 7,000 requests/s with
 | 500 | 47 (43-58) | 990 | 0.27 |
 | 2,000 | 46 (38-48) | 2,684 | 0.14 |
 
-A third of the CPU time costs three times the latency, and a storage machine has no other use for its idle cores. So a server uses [the loop's batches](event-batching.md), which need a shortage of CPU time.
-**`one_server.py --jobs light` on idle cores therefore does not show them.** A server's tolerance is 1 ms, or an eighth of the latency that its strictest recent reserved flow can absorb.
+A third of the CPU time costs three times the latency, and a storage machine has no other use for its idle cores. So commit dda15c5d gave a server [the loop's batches](event-batching.md), which need a shortage of CPU time.
+`one_server.py --jobs light` on idle cores therefore did not show them. A server's tolerance was 1 ms, or an eighth of the latency that its strictest recent reserved flow can absorb.
 
 An eighth of `local-fleet.toml` on four cores (50 hosts, 3 servers of 15,000 units/s), two alternating runs each, with batches in the agents:
 
@@ -48,6 +48,10 @@ An eighth of `local-fleet.toml` on four cores (50 hosts, 3 servers of 15,000 uni
 | --- | --- | --- | --- |
 | no | 1.39, 1.41 | 33, 33 | 100, 99.78 |
 | yes, with the other changes above | 1.29, 1.29 | 30, 30 | 100, 99.93 |
+
+**They were removed again.** A model-labelled test of the change ran an unreserved writer at depth 1 beside a reader, on busy cores. It got 610 to 687 writes/s, against 992 to 1,346 in a simultaneous pool without batches.
+Only a reserved disk tells a server which latency it can absorb, and the latency of light disks ranks above the reservations. The gain did not justify a new field in every request: the whole fleet carried 210,000 units/s with them and 213,000 without,
+and on separate machines a server's CPU time did not change. `server_batches_slow_unreserved_writer.py` shows the loss with that commit.
 
 ### The threads
 

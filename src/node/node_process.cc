@@ -236,7 +236,6 @@ class NodeProcess {
                                    .get_cpu_time = read_thread_cpu_time,
                                    .revocations = revocations_->get_list()},
                                   [this](const Error& error) { stop_with_error(error); });
-    loop_->set_delay_tolerance([&] { return server->compute_delay_tolerance(); });
     loop_->handle_signal(SIGTERM, [&] { server->prepare_stop([this] { loop_->stop(); }); });
     run_loop([&](const InjectedFaults& faults) {
       if (self_.device_model) {

@@ -29,10 +29,6 @@ class StagedStorageServer final : public StorageServer {
   bool is_serving() const override { return services_ && maps_->is_up(); }
   const BlockStore* get_store() const override { return store_.get(); }
 
-  Duration compute_delay_tolerance() const override {
-    return services_ ? device_->compute_delay_tolerance() : Duration{};
-  }
-
   std::optional<MetadataTransaction> create_final_transaction() const override {
     return positions_ ? positions_->create_transaction() : std::nullopt;
   }

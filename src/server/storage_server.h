@@ -62,8 +62,6 @@ class StorageServer {
   virtual bool is_serving() const = 0;
   /// Returns null until recovery has ended.
   virtual const BlockStore* get_store() const = 0;
-  /// Returns the wait for this server's loop that every recent reserved flow can absorb.
-  virtual Duration compute_delay_tolerance() const = 0;
   /// Requests a leave (placement/leave.h). The caller ends the process after `on_ready`, which runs
   /// within 3 s, possibly inside this call.
   virtual void prepare_stop(Task on_ready) = 0;

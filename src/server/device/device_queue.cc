@@ -21,10 +21,6 @@ namespace {
 /// The rebuild's part of a device whose server awaits its eviction. It shares with the due jobs
 /// what the critical ones leave.
 constexpr double kEvacuationFraction = (1 - kCriticalFraction) / 2;
-/// A longer interval between the loop's iterations saves little more CPU time.
-constexpr Duration kMaxDelayTolerance = 1ms;
-/// A write waits for up to three intervals: at its arrival, for its commit and for the sync mark.
-constexpr double kToleratedLatencyFraction = 1.0 / 8;
 
 /// A job passes the store and the model concurrently. Each of the two has its own window.
 class ScheduledDeviceQueue final : public DeviceQueue {
@@ -40,10 +36,6 @@ class ScheduledDeviceQueue final : public DeviceQueue {
         wake_timer_(loop, [this] { process_jobs(); }) {}
 
   void submit(const JobTag& tag, std::unique_ptr<DeviceJob> job) override {
-    if (tag.headroom.max_latency.has_value()) {
-      const Duration max_latency = std::max<Duration>(1us, tag.headroom.max_latency.get_value());
-      slot_rate_.record_value(loop_.now(), 1 / to_seconds(max_latency));
-    }
     Entry& entry = allocate_entry(tag, std::move(job));
     if (!tag.uses_network() || gate_.try_pass(entry.tag)) {
       accept_entry(entry);
@@ -72,11 +64,6 @@ class ScheduledDeviceQueue final : public DeviceQueue {
 
   ServerLoad get_load() const override { return load_; }
   Duration get_common_delay() const override { return gate_.get_budget().get_delay(); }
-
-  Duration compute_delay_tolerance() const override {
-    const double slot_rate = std::max(1.0, slot_rate_.get_value(loop_.now()));
-    return std::min(kMaxDelayTolerance, from_seconds(kToleratedLatencyFraction / slot_rate));
-  }
 
   DeviceStatistics get_statistics() const override {
     DeviceStatistics statistics = statistics_;
@@ -491,8 +478,6 @@ class ScheduledDeviceQueue final : public DeviceQueue {
   DecayingSum due_units_{kTrendTime};
   IndexReadMeter index_reads_;
   RecentMaximum<double> peak_throughput_{30s};
-  /// The inverse of `Headroom::max_latency`, in requests per second.
-  RecentMaximum<double> slot_rate_{kTrendTime};
   ServerLoad load_{.credit_units = 512};
   Time backlog_time_ = Time::min();
   Time congestion_time_ = Time::min();

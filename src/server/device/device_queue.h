@@ -76,8 +76,6 @@ class DeviceQueue {
   virtual ServerLoad get_load() const = 0;
   /// See `IoReply::common_delay`.
   virtual Duration get_common_delay() const = 0;
-  /// See `StorageServer::compute_delay_tolerance`.
-  virtual Duration compute_delay_tolerance() const = 0;
   virtual DeviceStatistics get_statistics() const = 0;
   /// Changes the speed of the device model only; 1 is the configured speed.
   virtual void set_model_speed(double speed) = 0;

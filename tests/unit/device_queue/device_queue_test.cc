@@ -78,21 +78,6 @@ class DeviceQueueTest : public testing::Test {
   std::unique_ptr<DeviceQueue> queue;
 };
 
-TEST_F(DeviceQueueTest, TheDelayToleranceFollowsTheStrictestRecentFlow) {
-  open_queue(10'000);
-  const auto submit_job = [this](Duration max_latency) {
-    queue->submit({.headroom = {.max_latency = ShortDuration(max_latency)}},
-                  std::make_unique<CallbackJob>([](Task on_done) { on_done(); }, [] {}));
-  };
-  submit_job(64ms);
-  EXPECT_EQ(queue->compute_delay_tolerance(), 1ms);
-  submit_job(1024us);
-  submit_job(64ms);
-  EXPECT_NEAR(queue->compute_delay_tolerance() / 1us, 128, 1);
-  simulation.run_for(2s);
-  EXPECT_EQ(queue->compute_delay_tolerance(), 1ms);
-}
-
 class DeviceQueueRateTest : public DeviceQueueTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Rates, DeviceQueueRateTest, testing::Values(200, 15'000, 75'000));
 

@@ -40,6 +40,24 @@ These runs do not rank the steps. Their misses follow which server was the last 
 The traces did show that nearly every slow server ended at 0 or 1 quarters, after three or four steps, because reads refill the CPU time that a step frees. The share therefore follows the latest two rounds, and not the lagging mean.
 With that, and a committer that limits leaves by capacity, seeds 3 and 4 met 99.8, 96.3, 88.6% and 100, 99.6, 91.4%. A confirmation of 1.2 s gave 98.6, 96.8, 92.2% and 100, 98.9, 89.5%, so it stays at 2.5 s.
 
+## Results
+
+With the [committer's changes](slow-third.md), one run of each seed. **The goal of every window on quiet hosts is missed.**
+
+| Seed | Closed loops | Uniform | Zipf | The same with a detection about three times as fast |
+| --- | --- | --- | --- | --- |
+| 1 | 100 | 99.6 | 88.7 | 100, 100, 91.9 |
+| 2 | 98.7 | 95.8 | 89.1 | not run |
+| 3 | 99.7 | 97.1 | 92.7 | 98.9, 97.8, 92.9 |
+| 4 | 96.7 | 95.2 | 89.8 | 100, 99.1, 91.7 |
+
+The last column counts a round with up to ten times the limit, and divides 0.6 s instead of 2.5. It gains at most 3.2 points for Zipf disks, and by its arithmetic one long pause would start a leave, so it was not kept.
+Most of the remaining misses therefore do not come from the time of the detection.
+
+`TenantEviction.NotByRandomWorkloads` ran six times with ten servers and twelve disks, at a bottleneck in the CPUs or the links. Only the machine with 62% of the others' speed ever asked for a leave. Two runs with a bottleneck in the devices were stopped before their end.
+
+The rule does not help QOS-21 (323 and 417 missed windows, against 342 and 412), QOS-30 (490 as before) or QOS-61, whose script still fails. QOS-32 is a fault of a capacity row, and still occurs at some seeds.
+
 ## What failed
 
 | Attempt | Result | Change |

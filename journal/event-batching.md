@@ -86,6 +86,12 @@ Both met every window, and the limited disk got 99.2% of its limit.
 | depth 8 | 9,513 to 9,017 | 1.05 to 0.74 |
 | 1 MiB at depth 2 | 29,600 to 26,900 | 1.72 to 2.38 |
 
+## A server's batches slowed unreserved writers
+
+An independent tester (model-labelled) found that a writer at depth 1 without a reservation lost half of its rate on busy cores. Only a reserved disk tells a server its depth, so the server's tolerance stayed at 1 ms, and a write waits three times.
+A server now tolerates no delay for 1 to 2 s after a job of a busy unreserved disk that met no backlog. Beside a pool without batches, that writer got 311 of 992 writes/s before, and 884 of 835, 887 of 977 and 734 of 929 after.
+Estimating the disk's rate at the server was rejected on paper: in a large pool, each server sees only a few of its requests a second. The test is `ABusyUnreservedDiskToleratesNoDelayUnlessItQueuesAnyway`.
+
 ## What stands in the way
 
 In all five runs with devices of 15,000 units/s, the 16 servers ran or waited in a run queue for 16.5 to 17.9 cores: their loops never slept, and were preempted for a third of the time. At 50 us per unit, each needs 0.74 of a core.

@@ -43,6 +43,10 @@ class ScheduledDeviceQueue final : public DeviceQueue {
     if (tag.headroom.max_latency.has_value()) {
       const Duration max_latency = std::max<Duration>(1us, tag.headroom.max_latency.get_value());
       slot_rate_.record_value(loop_.now(), 1 / to_seconds(max_latency));
+    } else if (tag.job_class == JobClass::kClient && !tag.deadline && !tag.is_light &&
+               !gate_.has_backlog()) {
+      // A busy disk without a reservation sends no headroom, and may have a depth of 1.
+      slot_rate_.record_value(loop_.now(), std::numeric_limits<double>::infinity());
     }
     Entry& entry = allocate_entry(tag, std::move(job));
     if (!tag.uses_network() || gate_.try_pass(entry.tag)) {

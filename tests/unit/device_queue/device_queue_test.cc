@@ -93,6 +93,22 @@ TEST_F(DeviceQueueTest, TheDelayToleranceFollowsTheStrictestRecentFlow) {
   EXPECT_EQ(queue->compute_delay_tolerance(), 1ms);
 }
 
+TEST_F(DeviceQueueTest, ABusyUnreservedDiskToleratesNoDelayUnlessItQueuesAnyway) {
+  open_queue(10'000);
+  const auto submit_job = [this](const JobTag& tag) {
+    queue->submit(tag, std::make_unique<CallbackJob>([](Task on_done) { on_done(); }, [] {}));
+    simulation.run_for(10ms);
+  };
+  submit_job({.is_light = true});
+  submit_job({.deadline = process.now()});
+  EXPECT_EQ(queue->compute_delay_tolerance(), 1ms);
+  submit_job({});
+  EXPECT_EQ(queue->compute_delay_tolerance(), 0ms);
+  start_closed_loop({}, 1000);
+  simulation.run_for(3s);
+  EXPECT_EQ(queue->compute_delay_tolerance(), 1ms);
+}
+
 class DeviceQueueRateTest : public DeviceQueueTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(Rates, DeviceQueueRateTest, testing::Values(200, 15'000, 75'000));
 

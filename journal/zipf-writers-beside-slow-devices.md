@@ -93,6 +93,18 @@ The options ran in the simulator, with the disks of `zipf-two-slow` on ten serve
 A lead of 150 to 500 ms gained nothing more. 100 ms is within the margin of a window, so the lead should cause no miss by itself (argued).
 `SlowSkew.SurplusOfOtherReservedDisksDoesNotFillTheServerOfTheHotStripes` puts ten hot stripes on one server. At three seeds it missed 157 to 424 of about 1,950 windows before, and one each now.
 
+With reservations 4% higher, for the splits and background work of processes, eight other seeds met a mean of 87.9% before, 99.2% with the rule, and 99.8% with the smaller floor too.
+
+**On processes, no gain is shown.** Eight runs of the five scenarios ran side by side on 32 cores. Each has its own random placement, and they spread far more than the builds differ.
+
+| Build | Runs that met every window | Mean of each round, % | Seconds that each round waited for the hypervisor |
+| --- | --- | --- | --- |
+| b3d3052b, before | 9 of 24 | 87, 80, 93 | 0, 18, 3 |
+| 7081d54c, with the smaller floor, in turn with it | 11 of 24 | 98, 87, 92 | 7, 23, 12 |
+| 36ab4d54, the rule alone, with the new leaves and batching; not in turn | 5 of 32 | 84, 91, **23**, 84 | 88, 35, 239, 4 |
+
+The rule stays for its gain in the simulator. Why the processes gain less was not traced; that needs a way to fix their placement. The smaller floor may matter more there.
+
 **Cost.** The pool's utilization falls by 1 to 3 points beside such a server. With the thresholds of 0.3.0, 7081d54c also delayed the leave of a device at 60% by 1.5 to 2 s, and beyond 10 s at one seed of six.
 With the comparison of write latencies, the refunds' rule changes that time by -0.5 to +0.25 s.
 

@@ -336,3 +336,8 @@ The new build was a merge of the unfinished changes. In its second run, every ot
 | cores of four agents | 0.95 | 1.02 | 0.99 |
 
 Without I/O threads, servers that lost over two cores took 21.9 ms for a write, against 18.8 ms with them, so the default stays.
+
+## The ninth question
+
+Was the fall from 89.2% at 7697a3b1 to 73.7% at the release a regression, and what do the finished changes gain? Only builds that alternate on the same machines can say, so each of the three runs three times on a quarter of the pool, with the faults above.
+Then the main job runs at full size, because the share of slow machines has been larger there.

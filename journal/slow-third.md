@@ -63,6 +63,10 @@ Windows met on quiet hosts, as above. The simulator is deterministic, so each ce
 | a limit by capacity, and all requests in one map | 95, 95, 76 | 97, 96, 88 | 90, 91, 84 | 96, 93, 83 | 89, 89, 75 | 92, 90, 76 |
 | requests by write latency, as of c83bef45 | 100, 99, 78 | | 96, 97, 89 | | 97, 91, 87 | |
 | takeovers | 100, 98, 85 | | 100, 97, 90 | | 95, 92, 89 | |
+| as landed, at b1672cba, with that day's other changes | 100, 99, 90 | 100, 98, 89 | 94, 93, 91 | 100, 98, 85 | 95, 93, 86 | 99, 96, 95 |
+
+Over all quiet disks, that is 90 to 96%, against 56 to 90%. The longest stall of the last row was 7.5 s, and every miss had an event. A run varies by about 3 points with any change of the messages.
+The limit and the takeovers without the requests by latency met only 80 to 85% in seeds 1, 3 and 5. One of those runs stalled a disk for 11.0 s, and another had a miss without an event.
 
 **The goal, every window on quiet hosts, is missed.** What remains is the time until a server asks, and the catch-up of a takeover, whose source is the saturated server.
 
@@ -76,6 +80,14 @@ The heartbeats carry the reserved load only while a server is on leave. The firs
 
 The 95% is not calibrated. The first oracle meets every window at 94%, but `scenarios/slow-third.toml` with all slow servers out does not. The limit counts no capacity for the groups in which a slow server must stay, which are 8% of the pool's load here (computed).
 
+**Open: leaves at the onset of a load exceed the capacity, and stay.** An independent test on processes (model-labelled) paused 5 of 12 servers for 40% of the time, and raised the load at once to 80% reserved.
+All five gave up groups within 1.1 s, and the disks then got 963 of 1,200 IOPS. With 0.3.0 none left, and they got over 1,300. Two causes are inferred, and no fix was tried:
+
+- The measured load lags at an onset, and nothing takes a leave back.
+- A server on trial counts with its quarters of a capacity, but carries only those quarters of the mean load. The servers in full service then saturate at a measured 86%, so a return above 95% would not have started either.
+
+The next attempt should judge the reserved share of the servers in full service, and return a quarter while they are saturated.
+
 ### Takeovers
 
 A server that becomes slow finds a third of its partners on leave. It stays in those groups and gets all of their reads, which is about 620 units/s (computed) on a machine that delivers 550 to 1,100. In seed 1, one such server was saturated for 45 s, and the Zipf disks' p99 was 10 s. With takeovers it is 3.9 s.
@@ -87,7 +99,7 @@ A server that becomes slow finds a third of its partners on leave. It stays in t
 | Both stay | Worse in seed 5, and the same objections. |
 | **A partner that is not late takes groups from a late server, until their numbers are even** | Chosen. The map needs no field: a home server that catches up beside such a server stays, and the earlier member leaves first. |
 
-The gain is small: 0.7 to 2.5 points of all windows on quiet hosts. It will be smaller where a partner has missed many distinct blocks. A partner that is evicted takes over nothing.
+The gain is small: 0.7 to 2.5 points of all windows on quiet hosts, which is within the variation between runs. It will be smaller where a partner has missed many distinct blocks. A partner that is evicted takes over nothing.
 
 ### Two ways in which a leave ended by mistake
 
@@ -98,6 +110,11 @@ The gain is small: 0.7 to 2.5 points of all windows on quiet hosts. It will be s
 
 While any server was on leave, a starved host's misses named a slow server: none of 96 events of its disks said `host_stalled` in seeds 4 to 6. Now about two thirds do. The others still name a slow server, although those disks also miss without one.
 Every event of a quiet host names a server that is or was slow.
+
+## Tests
+
+3,000 seeds with leaves (from 400,100,000 and 400,200,000) and 60 of large pools passed. Their pools rarely exceed the old limit, so `ManyLeaves` also ran with 30 more seeds for each of its two kinds of crash.
+On processes, 4 of 10 slow devices left. A committer of 0.3.0 then returned two of them, as its limit requires, and the pool recovered with its data intact. That was one run by hand.
 
 ## Durability
 

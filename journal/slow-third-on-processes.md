@@ -28,3 +28,8 @@ Four runs side by side on a virtual machine of 32 cores, the builds in turn. Eac
 - At 36ab4d54, with the new leaves, twelve runs met 69, 74, 81, 83, 84, 85, 86, 86, 87, 88, 89 and 91% on quiet hosts: a median of 96% with uniform offsets, and 67% with hot blocks. The longest stall was 8.3 s.
   They ran three at a time and not in turn with 278259cf. The six without a wait for the hypervisor met 74 to 88%, and 278259cf's three such runs 79 to 90%, so no gain is shown.
 - P3 broke in one run of 6324e461, which was not traced. In two of the six oracle runs, a miss had no event.
+
+## The scenario lacked the rules of a large pool
+
+A model-labelled test of the leaves found that `cluster up` gives all servers one address. The pool then counts as one machine, so none of the runs above used the rules for ten or more machines, in either build.
+`separate_machines` now gives each server its own loopback address.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import tempfile
@@ -121,6 +122,14 @@ def test_starved_nodes_are_paused_and_their_disks_are_not_on_quiet_hosts(tmp_pat
         "quiet_windows_met_share",
         "quiet_windows_met_share.quiet",
     }
+
+
+def test_separate_machines_have_their_own_addresses(tmp_path, capfd):
+    step = "action = 'command', arguments = ['server', 'list', '--json']"
+    scenario = write_scenario(tmp_path, [step])
+    statuses, _ = run_and_judge(tmp_path, "run", scenario, "--set=cluster.separate_machines=true")
+    assert (statuses["P1"], statuses["P2"]) == ("held", "held")
+    assert len(set(re.findall(r'"(127[.\d]+):\d+"', capfd.readouterr().err))) == 3
 
 
 def test_merged_summaries_expose_a_sector_that_another_client_overwrote(tmp_path, start_cluster):

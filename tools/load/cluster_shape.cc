@@ -23,7 +23,8 @@ ClusterShape read_cluster(TableReader& root) {
       .etcd_count = table->get_integer("etcd", 3, 1, 9),
       .server_iops = table->get_integer("server_iops", 10'000, 0, 100'000'000),
       .server_size_bytes = table->find_size("server_size", kMiB, kMaxDiskBytes).value_or(kGiB),
-      .options = table->get_strings("options")};
+      .options = table->get_strings("options"),
+      .has_separate_machines = table->get_boolean("separate_machines", false)};
   cluster.pinning = {read_node_names(*table, "pinned_nodes", cluster, ""),
                      table->get_integer("pinned_cores", 1, 1, 1000)};
   for (const std::string& node : cluster.pinning.nodes) {

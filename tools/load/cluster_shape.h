@@ -27,6 +27,8 @@ struct ClusterShape {
   uint64_t server_size_bytes = 0;
   /// Further arguments of `flowdisk cluster up`.
   std::vector<std::string> options;
+  /// Gives each server an address of its own, so that the pool counts it as a machine.
+  bool has_separate_machines = false;
   CorePinning pinning;
 
   /// Returns "ROLE-0", "ROLE-1" and so on; every node for the role "all"; nothing for other values.

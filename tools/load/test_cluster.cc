@@ -1,8 +1,10 @@
 #include "load/test_cluster.h"
 
 #include <cstdlib>
+#include <regex>
 
 #include "config/failure.h"
+#include "config/files.h"
 
 namespace flowdisk::load {
 namespace {
@@ -51,6 +53,28 @@ void TestCluster::start_cluster(const ClusterShape& shape) const {
                          fmt::format("--server-size={}", shape.server_size_bytes)};
   arguments.insert(arguments.end(), shape.options.begin(), shape.options.end());
   control_nodes("up", arguments);
+  if (shape.has_separate_machines) {
+    assign_server_addresses(shape.list_nodes("server"));
+  }
+}
+
+// `cluster up` puts all nodes on one loopback address, also in the releases.
+void TestCluster::assign_server_addresses(const Arguments& servers) const {
+  const Path path = directory_ / "cluster.toml";
+  std::string text = read_file(path);
+  for (size_t index = 0; index < servers.size(); ++index) {
+    const std::regex addresses(
+        fmt::format(R"(("{}"\naddress = \["[.\d]+)\.\d+(:\d+", "[.\d]+)\.\d+)", servers[index]));
+    text = std::regex_replace(text, addresses, fmt::format("$1.{0}$2.{0}", index % 254 + 1));
+  }
+  write_private_file(path, text);
+  run_flowdisk({"config", "generate", path, "--output", directory_});
+  control_nodes("kill", servers);
+  for (const std::string& server : servers) {
+    administrator_.run_command({"server", "update", server});
+  }
+  control_nodes("down");
+  control_nodes("up");
 }
 
 std::string TestCluster::control_nodes(const std::string& action,

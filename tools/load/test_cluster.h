@@ -21,6 +21,8 @@ class TestCluster {
   const Administrator& get_administrator() const { return administrator_; }
 
  private:
+  void assign_server_addresses(const Arguments& servers) const;
+
   Path output_directory_;
   Path directory_;
   Administrator administrator_;

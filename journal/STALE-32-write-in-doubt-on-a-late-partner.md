@@ -25,7 +25,7 @@ These designs were worked out on paper, and not built:
 
 1. The uncompared server offers such a *late write* before it replaces it. A complete member fetches the data, and sends it once to the host whose session is open (`LateWriteRelay`).
 2. That host has recorded the ranges that it has read or changed in the group (`LateWriteFilter`). It writes the other sectors again as a part of the in-doubt repair, for which overlapping requests wait.
-   It requires that the write is of the directly preceding session and of the top layer, that the group has had one uncompared server, and that it has replayed nothing.
+   It requires that the write is of the directly preceding session and of the top layer, that the group has had one uncompared server, and that it has replayed nothing and taken no snapshot ([STALE-39](STALE-39-late-write-after-a-snapshot.md)).
 
 A write that was never acknowledged can take effect in this way too, but never after a read of its sector, as P2 allows.
 

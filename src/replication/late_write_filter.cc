@@ -26,8 +26,8 @@ void LateWriteFilter::start_group(const pb::ClusterMap& map, GroupId group) {
     return is_full_copy(member) && member.server() < open_epochs_.size() &&
            open_epochs_[member.server()] >= std::max<Epoch>(member.join_epoch(), 1);
   };
-  if (Group started;
-      update_partner(entry, started) && std::ranges::any_of(entry.members(), has_reported_fence)) {
+  if (Group started; !is_stopped_ && update_partner(entry, started) &&
+                     std::ranges::any_of(entry.members(), has_reported_fence)) {
     groups_[group] = std::move(started);
   }
 }

@@ -28,7 +28,10 @@ class LateWriteFilter {
     }
   }
   /// No late write takes effect afterwards.
-  void stop() { groups_.clear(); }
+  void stop() {
+    is_stopped_ = true;
+    groups_.clear();
+  }
   /// Returns the parts of the plain `location` in which a write of `session` may still take effect.
   std::vector<ByteRange> list_unaccessed_ranges(const Striping::Location& location,
                                                 Session session) const;
@@ -51,6 +54,7 @@ class LateWriteFilter {
   absl::btree_map<GroupId, Group> groups_;
   /// Of `groups_`, and of those that have ended.
   size_t range_count_ = 0;
+  bool is_stopped_ = false;
 };
 
 }  // namespace flowdisk

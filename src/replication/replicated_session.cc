@@ -147,6 +147,8 @@ void ReplicatedSession::freeze_layer(uint64_t size_bytes,
   FLOWDISK_CHECK(check_can_freeze().has_value());
   const LayerId layer = replicator_->get_top_layer();
   on_sealed_ = std::move(on_sealed);
+  // A snapshot reads every sector. A late write may be in the new top layer too.
+  late_writes_.stop();
   replicator_->raise_top_layer(layer + 1);
   pb::OpenRequest request = create_open_request();
   request.set_top_layer(layer + 1);
@@ -213,7 +215,7 @@ void ReplicatedSession::handle_map() {
 void ReplicatedSession::handle_late_write(const pb::LateWrite& write) {
   const GroupId group = write.group();
   const ByteRange range{write.offset(), write.length()};
-  // A replay may have a later write of the same sectors, and a snapshot has read the lower layers.
+  // A replay may have a later write of the same sectors, and a lower layer may be a snapshot's.
   if (write.disk() != options_.disk || is_fenced_ || !is_group_ready(group) ||
       replicator_->is_replaying() || replicator_->get_replay_count() > 0 ||
       get_layer(range) != replicator_->get_top_layer() ||

@@ -170,6 +170,36 @@ TEST_F(UnacknowledgedWriteOnLatePartner, DoesNotFollowAReadDuringItsRewrite) {
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
+// Only server 0 learns of the interrupted snapshot and of a write in its new top layer. The next
+// session's own snapshot makes that layer the top layer again (STALE-39).
+TEST_F(ReplayTransfer, UnacknowledgedWriteOnALatePartnerDoesNotFollowASnapshot) {
+  ASSERT_TRUE(cluster.read_block());
+  const auto& observations = cluster.disk.get_record().observations;
+  const check::SectorValue expected_value = observations.back().value;
+  for (const ServerId index : {1, 2, 3}) {
+    SingleGroupCluster::delay_messages(cluster.get_server(index), [](const Message& message) {
+      return message.is_write || message.client.has_open_request();
+    });
+  }
+  cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@interrupted"}}}, 100ms);
+  cluster.start_write();
+  cluster.crash_owner();
+  cluster.find_leader()->restart();
+  for (ServerNode* node : cluster.get_servers()) {
+    node->frame_filter = nullptr;
+  }
+  image = server.device.get_durable_image();
+  roll_back_without_partner();
+  ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  ASSERT_EQ(cluster.call_api("POST", "/v1/snapshots", {{"snapshots", {"disk-0@a"}}}).status, 201);
+  cluster.get_server(0).start();
+  cluster.run_for(20s);
+  ASSERT_TRUE(cluster.read_block());
+  EXPECT_EQ(observations.back().value, expected_value);
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 TEST_F(ReplayTransfer, DiscardOfAWriteInDoubtIsNoEventBesideAContinuousCopy) {
   cluster.leave_write_in_doubt(1);
   cluster.crash_and_evict(1);

@@ -102,5 +102,12 @@ TEST_F(LateWriteFilterTest, RefusesAWriteAfterTooManyRanges) {
   EXPECT_THAT(list_ranges(), IsEmpty());
 }
 
+TEST_F(LateWriteFilterTest, StartsNoGroupAfterAStop) {
+  filter.record_previous_fence(1, 7, kPreviousSession);
+  filter.stop();
+  filter.start_group(map, 0);
+  EXPECT_THAT(list_ranges(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace flowdisk

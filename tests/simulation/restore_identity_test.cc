@@ -275,14 +275,16 @@ TEST_F(UndoneCommand, DeletionOfASnapshotLeavesItsLaterCloneIntact) {
 
 TEST_F(UndoneCommand, PurgeOfAnOriginLeavesASnapshotFromBeforeALaterRollback) {
   pool.create_clone("clone", "vm@a");
+  const std::string earlier_id = get_id("snapshots/vm@a");
   undo_command("DELETE", "disks/vm", {{"purge", true}});
   pool.write_text("vm", "n");
   pool.take_snapshot("vm@later");
   const std::string id = get_id("snapshots/vm@later");
   pool.send_request("POST", "snapshots/vm@later/rollback");
   restore_backup();
-  ASSERT_THAT(pool.list_values("snapshots", "id"), ElementsAre(id));
-  EXPECT_EQ(pool.read_text(pool.list_values("snapshots", "snapshot").at(0)), "naaa");
+  ASSERT_THAT(pool.list_values("snapshots", "id"), ElementsAre(earlier_id, id));
+  EXPECT_EQ(pool.read_text(pool.list_values("snapshots", "snapshot").at(0)), "aaaa");
+  EXPECT_EQ(pool.read_text(pool.list_values("snapshots", "snapshot").at(1)), "naaa");
   EXPECT_EQ(pool.read_text("clone"), "aaaa");
 }
 
@@ -294,6 +296,23 @@ TEST_F(UndoneCommand, PurgeOfAnOriginLeavesTheUnusedDisk) {
   restore_backup();
   ASSERT_THAT(pool.list_values("disks", "name"), ElementsAre("blank", "clone", "recovered-" + id));
   EXPECT_EQ(pool.read_text("recovered-" + id), "naaa");
+}
+
+TEST_F(UndoneCommand, PurgeOfAnOriginLeavesItsEarlierSnapshots) {
+  pool.create_clone("clone", "vm@a");
+  for (const std::string text : {"b", "c"}) {
+    pool.write_text("vm", text);
+    pool.take_snapshot("vm@" + text);
+  }
+  pool.send_request("DELETE", "snapshots/vm@b");
+  pool.write_text("vm", "n");
+  pool.run_for(2s);
+  const auto expected_ids = pool.list_values("snapshots", "id");
+  undo_command("DELETE", "disks/vm", {{"purge", true}});
+  restore_backup();
+  ASSERT_EQ(pool.list_values("snapshots", "id"), expected_ids);
+  const auto names = pool.list_values("snapshots", "snapshot");
+  EXPECT_EQ(pool.read_text(names.at(0)) + pool.read_text(names.at(1)), "aaaacaaa");
 }
 
 TEST_F(RestoreIdentity, PurgeOfAnOriginThatTheServersHaveStoredOutlastsTwoRestores) {

@@ -241,6 +241,7 @@ void CatalogChange::revive_disk(pb::DiskRecord disk) {
 
 void CatalogChange::add_retired_record(std::vector<Mutation>& mutations, pb::DiskRecord disk) {
   disk.set_is_retired(true);
+  disk.clear_is_retirement_unconfirmed();
   disk.clear_host();
   disk.clear_standby_host();
   // After a metadata restore, the servers show that the disk has given up its name.

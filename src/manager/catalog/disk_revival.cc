@@ -27,7 +27,7 @@ bool is_attached_after_retirement(const pb::DiskRecord& disk, uint32_t attach_ep
 
 bool is_retirement_undone(const pb::DiskRecord& disk, const pb::LayerTable& stored_table) {
   // The retirement releases every layer that was not sealed before it.
-  return disk.is_retirement_unconfirmed() &&
+  return disk.is_retired() && disk.is_retirement_unconfirmed() &&
          find_unreleased_layer(stored_table, disk.layers().sealed_layer()) <= kMaxLayer;
 }
 
@@ -41,6 +41,8 @@ void revive_retired_disk(const Catalog& catalog, const pb::DiskRecord& disk, uin
   revived.set_restored_name_revision(1);
   revived.set_is_previous_host_fenced(true);
   revived.set_has_unknown_layers(true);
+  // The retirement may have deleted snapshot records, which `recover_layers` then re-creates.
+  revived.set_is_retirement_unconfirmed(true);
   // A lineage has one disk that is not retired.
   if (disk.lineage() != 0 || catalog.find_lineage_disk(disk.id()) != nullptr) {
     revived.set_lineage(mix_bits(disk.id() + restore_epoch) | 1);

@@ -11,7 +11,8 @@ namespace flowdisk {
 namespace {
 
 /// Deletes the snapshots of `disk` that `table` has released, and adds those that it has sealed
-/// since. Returns the newest snapshot of the lineage that remains.
+/// since, or whose records an undone purge has deleted. Returns the newest snapshot of the lineage
+/// that remains.
 std::optional<pb::SnapshotRecord> reconcile_snapshots(const LeaderState& state,
                                                       const pb::DiskRecord& disk,
                                                       const pb::LayerTable& table,
@@ -27,8 +28,11 @@ std::optional<pb::SnapshotRecord> reconcile_snapshots(const LeaderState& state,
       change.delete_snapshot(*snapshot);
     }
   }
-  for (uint32_t layer = disk.layers().sealed_layer(); layer < table.sealed_layer(); ++layer) {
-    if (!is_released(table, layer)) {
+  const bool is_revived = disk.is_retirement_unconfirmed() && !disk.is_retired();
+  for (uint32_t layer = is_revived ? 0 : disk.layers().sealed_layer(); layer < table.sealed_layer();
+       ++layer) {
+    if (!is_released(table, layer) &&
+        state.catalog.get_snapshots().find_snapshot(make_snapshot(disk, layer).id()) == nullptr) {
       newest = make_snapshot(disk, layer);
       newest->set_name("recovered-" + format_snapshot_id(newest->id()));
       newest->set_size_bytes(find_frozen_size(reported, layer)

@@ -55,6 +55,19 @@ double compute_expected_units(const pb::SpeedReport& peers) {
   return std::min(peers.proved().units(), peers.device_capacity());
 }
 
+/// On a saturated event loop, the capacity estimate measures the loop, and can fall below the
+/// present throughput. The peers' loops may be as far below their devices' capacity, so the estimate
+/// must then also be low against the throughput that they have proved.
+bool has_low_capacity(const pb::SpeedReport& own, const pb::SpeedReport& peers,
+                      double expected_capacity) {
+  if (own.late_time_share() <= kStarvedTimeShare) {
+    return kSlowDeviceFactor * own.device_capacity() < expected_capacity;
+  }
+  const double capacity = std::max(own.device_capacity(), own.current().units());
+  return kSlowDeviceFactor * capacity < expected_capacity &&
+         kUnitFactor * capacity < compute_expected_units(peers);
+}
+
 bool has_low_throughput(const pb::Throughput& current, const pb::SpeedReport& peers) {
   return kUnitFactor * current.units() < compute_expected_units(peers) &&
          kRequestFactor * current.requests() < peers.proved().requests() &&
@@ -169,11 +182,7 @@ std::optional<Slowness> diagnose_slowness(const pb::SpeedReport& own, const pb::
     return std::nullopt;
   }
   const double expected_capacity = compute_expected_capacity(peers, peak_capacity);
-  // On a saturated event loop, the estimate can fall below the present throughput.
-  const double capacity = own.late_time_share() > kStarvedTimeShare
-                              ? std::max(own.device_capacity(), own.current().units())
-                              : own.device_capacity();
-  if ((kSlowDeviceFactor * capacity < expected_capacity && has_slow_device_probes(own, peers)) ||
+  if ((has_low_capacity(own, peers, expected_capacity) && has_slow_device_probes(own, peers)) ||
       (has_degraded_device(own, peers, peak_capacity) && is_device_bottleneck(own, peers))) {
     // A probe write takes several iterations of a saturated event loop.
     const std::string_view resource =

@@ -148,6 +148,7 @@ TEST_F(SpeedComparison, StolenTimeNamesTheCpuAndLeavesAPartOfTheSpeed) {
 
 TEST_F(SpeedComparison, ASaturatedLoopsDeviceHasAtLeastTheCapacityOfItsThroughput) {
   peers.set_late_time_share(0.9);
+  peers.mutable_proved()->set_units(40'000);
   own = peers;
   own.set_device_capacity(11'000);
   own.set_device_seconds(0.01);
@@ -156,6 +157,25 @@ TEST_F(SpeedComparison, ASaturatedLoopsDeviceHasAtLeastTheCapacityOfItsThroughpu
   own.set_device_capacity(11'000);
   own.set_device_seconds(0.01);
   EXPECT_EQ(get_reason(), "");
+}
+
+// The figures are those of a simulated machine with 65% of its peers' CPU time.
+TEST_F(SpeedComparison, ASaturatedLoopsCapacityIsComparedWithThePeersProvedThroughput) {
+  peers.set_device_capacity(peak_capacity = 2000);
+  peers.set_device_seconds(0.07);
+  *peers.mutable_proved() = make_throughput(460, 460, 360);
+  set_current_rates(380, 380, 160);
+  *own.mutable_current() = make_throughput(150, 190, 150);
+  own.set_device_seconds(0.53);
+  own.set_timer_delay_seconds(0.089);
+  own.set_late_time_share(0.95);
+  for (const double peer_late_time_share : {0.34, 0.76}) {
+    peers.set_late_time_share(peer_late_time_share);
+    own.set_device_capacity(300);
+    EXPECT_EQ(get_reason(), "");
+    own.set_device_capacity(150);
+    EXPECT_THAT(get_reason(), testing::HasSubstr("150 units/s, expected 2000"));
+  }
 }
 
 TEST_F(SpeedComparison, ACpuIsSaturatedOnlyIfALateEventLoopRunsForMostOfTheTime) {

@@ -71,6 +71,21 @@ The rule does not help QOS-21 (323 and 417 missed windows, against 342 and 412),
 
 The network probe stays with one peer until it takes 100 ms, so beside a slow third it often shows that peer's delay. Below 100 ms, the lower quartile of the heartbeats' delays bounds it.
 
+## A saturated loop was taken for a slow device
+
+With these changes, `SixServers.KeepsBusyAndUnequalMachinesWhileTheWorkloadChangesSlow` evicted its machine with 38% of stolen time: "its device is too slow: 300 units/s, expected 2000".
+The latency rule had no part in it, because the peers took 135 ms. The row for a device at a sixth had fired, and the new random stream had only moved that fault to the test's seed.
+
+On a saturated loop, the capacity estimate measures the loop. It was compared with the peers' devices, although their loops had proved only 460 units/s.
+The guard against that, a probe write of over four timer delays, does not hold there: in 19,465 rounds of saturated loops with healthy devices, the median was 2.9 delays, p90 7.7, and the maximum 28.5.
+A larger factor would only make the fault rarer. Such an estimate is now also compared with the units that the peers have proved, by the factor of the other throughput rows.
+
+| Commit | Seeds of 1 to 60 with an eviction |
+| --- | --- |
+| 6324e461 | 20 and 23, by the same row |
+| before the fix | 1 |
+| after it | none, and no server asks for one |
+
 ## Open
 
 - A stolen machine with a loop that runs for over 60% of the time, and timers under twice as late as its peers', leaves only with under 80% of their throughput.

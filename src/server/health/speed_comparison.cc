@@ -56,8 +56,8 @@ double compute_expected_units(const pb::SpeedReport& peers) {
 }
 
 /// On a saturated event loop, the capacity estimate measures the loop, and can fall below the
-/// present throughput. The peers' loops may be as far below their devices' capacity, so the estimate
-/// must then also be low against the throughput that they have proved.
+/// present throughput. The peers' loops may be as far below their devices' capacity, so the
+/// estimate must then also be low against the throughput that they have proved.
 bool has_low_capacity(const pb::SpeedReport& own, const pb::SpeedReport& peers,
                       double expected_capacity) {
   if (own.late_time_share() <= kStarvedTimeShare) {

@@ -31,7 +31,10 @@ One invariant, in `ReleasedWriteTable`: **a log that may still be needed is on a
 
 A detachment within about 0.5 s of a write, or while the servers cannot record their positions, has one more etcd write for each 4,096 logged writes, and a deletion later. No message or format changes.
 At first each batch had a transaction of its own: an independent test took 3.4 to 3.8 s for the median of 100 concurrent detachments with a slow etcd, against 0.4 to 0.7 s for 0.3.0. The batches now share transactions, which did not remove that delay.
-In alternating runs on busy cores, the median was 5.3, 4.9 and 3.3 s, and 5.5, 1.6 and 4.7 s before any log was stored (6324e461). By reading, the empty commit in `start_detachment` is the likelier cause.
+In alternating runs on busy cores, the median was 5.3, 4.9 and 3.3 s, and 5.5, 1.6 and 4.7 s before any log was stored (6324e461).
+A count of etcd's revisions showed that 0.3.0 also needs two transactions in series for each detachment, and that the logs add 15 to 54 to those 200. The 0.4 to 0.7 s of 0.3.0 did not recur.
+The first of the two is an empty commit that confirms the quorum. Consecutive detachments now share it (`CatalogWriter::confirm_quorum`, `ConcurrentDetachments.ShareTheirQuorumChecks`), which left 11 to 13 of 100.
+In alternating runs on busy cores, the median was then 2.0, 3.5 and 4.6 s, against 6.4, 5.2 and 5.8 s before, and 5.9, 3.7 and 5.2 s for 0.3.0.
 A manager of 0.3.0 passes such a batch on but does not delete its key. The next upgraded leader does.
 
 ## What remains

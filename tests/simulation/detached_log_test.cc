@@ -1,5 +1,6 @@
 // After a detachment, the replay log depends on neither the former host nor the leader (STALE-37,
 // STALE-38).
+#include "protocol/metadata_keys.h"
 #include "simulation/snapshot_pool.h"
 #include "simulation/write_replay_fixtures.h"
 
@@ -224,6 +225,25 @@ TEST(LogsOfManyDetachedDisks, ShareTheirTransactions) {
     revisions.insert(entry.revision);
   }
   EXPECT_LT(revisions.size(), kDiskCount / 2);
+}
+
+TEST(ConcurrentDetachments, ShareTheirQuorumChecks) {
+  constexpr int kDiskCount = 50;
+  SnapshotPool pool({.metadata = {.latency = {15ms, 15ms}}});
+  for (int index = 0; index < kDiskCount; ++index) {
+    pool.add_disk({.name = fmt::format("vm-{}", index), .size_bytes = kMiB}).get_client().close();
+  }
+  pool.run_for(3s);
+  const auto get_revision = [&] {
+    return pool.get_metadata().read_now({std::string(kLeaderKey)}).at(0).revision;
+  };
+  const int64_t first_revision = get_revision();
+  for (int index = 0; index < kDiskCount; ++index) {
+    pool.start_request(fmt::format("disks/vm-{}/detach", index), nlohmann::json::object());
+  }
+  ASSERT_TRUE(pool.wait_until([&] { return pool.count_keys(kRevocationPrefix) == kDiskCount; }));
+  EXPECT_THAT(get_revision() - first_revision,
+              testing::AllOf(testing::Gt(kDiskCount), testing::Lt(kDiskCount * 3 / 2)));
 }
 
 }  // namespace

@@ -353,12 +353,8 @@ void start_detachment(const ApiCall& call, DetachRequest request, ReplyCallback 
     return collect_client_reports(call, std::move(request), std::move(reply));
   }
   // A leader without an etcd quorum could neither commit nor withdraw `is_detaching`.
-  call.state.writer.submit(
-      [](CatalogChange& change) -> Result<> {
-        change.require_commit();
-        return {};
-      },
-      [&call, request = std::move(request), reply = std::move(reply)](const Result<>&) mutable {
+  call.state.writer.confirm_quorum(
+      [&call, request = std::move(request), reply = std::move(reply)]() mutable {
         collect_client_reports(call, std::move(request), std::move(reply));
       });
 }

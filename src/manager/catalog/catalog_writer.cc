@@ -350,6 +350,19 @@ void CatalogWriter::submit_urgent(const std::string& disk_name, Planner plan,
   start_timer_.start_soon();
 }
 
+void CatalogWriter::confirm_quorum(Task on_confirmed) {
+  if (operations_.empty() || !operations_.back().plan ||
+      operations_.back().quorum_callbacks.empty()) {
+    submit(
+        [](CatalogChange& change) -> Result<> {
+          change.require_commit();
+          return {};
+        },
+        [](const Result<>&) {});
+  }
+  operations_.back().quorum_callbacks.push_back(std::move(on_confirmed));
+}
+
 bool CatalogWriter::can_overtake(const std::string& disk_key) const {
   // A disk's record and its policy must commit in the order of their revisions.
   const auto is_independent = [&](const CatalogChange::Transaction& transaction) {
@@ -427,10 +440,13 @@ void CatalogWriter::finish_operation(Result<> result) {
   if (const std::optional<uint64_t> hold_id = operations_.front().space_hold_id) {
     space_holder_.release_space(*hold_id);
   }
-  auto on_done = std::move(operations_.front().on_done);
+  PendingOperation operation = std::move(operations_.front());
   operations_.pop_front();
   start_timer_.start_soon();
-  on_done(std::move(result));
+  operation.on_done(std::move(result));
+  for (Task& on_confirmed : operation.quorum_callbacks) {
+    on_confirmed();
+  }
 }
 
 }  // namespace flowdisk

@@ -132,6 +132,9 @@ class CatalogWriter {
   /// Like `submit`, for a change of the record of `disk_name` alone, for which I/O waits. It
   /// overtakes the waiting operations, and the rest of a bulk change of other disks.
   void submit_urgent(const std::string& disk_name, Planner plan, Callback<void(Result<>)> on_done);
+  /// Calls `on_confirmed` after the earlier operations, and after a commit that starts later than
+  /// this call. Consecutive calls share that commit.
+  void confirm_quorum(Task on_confirmed);
 
  private:
   struct PendingOperation {
@@ -142,6 +145,8 @@ class CatalogWriter {
     std::deque<CatalogChange::Transaction> transactions;
     std::optional<uint64_t> space_hold_id;
     bool is_overtaking = false;
+    /// The arguments of `confirm_quorum`. They run after `on_done`.
+    std::vector<Task> quorum_callbacks;
   };
   struct UrgentOperation {
     std::string disk_key;

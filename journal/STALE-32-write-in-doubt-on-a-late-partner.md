@@ -29,11 +29,13 @@ These designs were worked out on paper, and not built:
 
 A write that was never acknowledged can take effect in this way too, but never after a read of its sector, as P2 allows.
 
-Two things were missing at first:
+Three things were missing at first:
 
 - The server's early cleanup of superseded writes (`RangeReplacer`) discarded the write 1 ms after the join, before the synchronization could offer it.
 - The script still lost the write in one of two trials. A confirmation is not durable, so the image can have the sector's previous write in doubt, and the new session's repair then gives the older data a higher version.
   A member now remembers its versions in doubt from when it became the unchecked copy, and passes on a write that is newer than those. It does so only if the write's session was never open on its process.
+- The host learned the preceding session only from a server's first reply. A server that had copied the new fence from another one, or whose reply was lost, named none, and its groups got no rewrite
+  (`staggered_start_discards_late_write.py`, 4 of 4 runs, and 0 of 3 now). Such a reply now has the predecessor from `SessionHistory`, in a field that 0.3.0 ignores. The test is `WriteInDoubtOnLatePartner.SurvivesARepeatedOpenRequest`.
 
 **Cost:** a new message that 0.3.0 ignores. While a group has an uncompared server, its hosts insert each request into a set of at most 65,536 ranges per disk; otherwise that is one comparison.
 The returning server needs a round trip to each member for each of its writes in doubt, and one more scan, after 100 ms, of a page that still has one. None of this was timed.
@@ -47,6 +49,7 @@ A durable record would need a write before each first read of a range. It is als
 
 - after a snapshot, a block status request or 65,536 separate ranges;
 - if the host of the new session is down or does not yet serve the group, or loses the message;
+- if a server, or the one from which it copies the fences, restarts between the new fence and its first reply to the host, because the predecessor is not stored;
 - with two uncompared servers, or with a host or a server of 0.3.0.
 
 Where the repair has rewritten the sector, no event reports that.

@@ -16,7 +16,7 @@ namespace flowdisk {
 
 class LateWriteFilter {
  public:
-  /// `server` had `previous_fence` when it first opened this session, in `map_epoch`.
+  /// In `map_epoch`, `server` has known no session between `previous_fence` and this one.
   void record_previous_fence(ServerId server, Epoch map_epoch, Session previous_fence);
   /// Precedes the session's first request to `group`.
   void start_group(const pb::ClusterMap& map, GroupId group);

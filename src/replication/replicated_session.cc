@@ -330,8 +330,11 @@ void ReplicatedSession::handle_opened(ServerId server, const pb::OpenReply& repl
   sealed_layer_ =
       std::max<LayerId>(sealed_layer_, std::min<uint32_t>(reply.sealed_layer(), top_layer));
   const Session previous_fence = decode_session(reply.fence());
-  if (previous_fence != session_) {
-    late_writes_.record_previous_fence(server, reply.map_epoch(), previous_fence);
+  // The server may have the fence from an earlier request, or from another server.
+  if (const Session predecessor =
+          reply.has_predecessor() ? decode_session(reply.predecessor()) : previous_fence;
+      predecessor != session_) {
+    late_writes_.record_previous_fence(server, reply.map_epoch(), predecessor);
   }
   replicator_->owe_watermark(server);
   replicator_->start_replays();

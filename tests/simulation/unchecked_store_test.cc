@@ -58,6 +58,19 @@ TEST_F(WriteInDoubtOnLatePartner, SurvivesInTheSectorsThatTheSessionHasNotOverwr
   EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
 }
 
+// The servers already have the new fence when they answer, as after a copy of the fences.
+TEST_F(WriteInDoubtOnLatePartner, SurvivesARepeatedOpenRequest) {
+  SingleGroupCluster::delay_messages(
+      host, [](const Message& message) { return message.client.has_open_reply(); });
+  host.start();
+  cluster.run_for(3s);
+  host.frame_filter = nullptr;
+  cluster.get_network().reset_connections({});
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  ASSERT_NO_FATAL_FAILURE(start_partner());
+  EXPECT_THAT(cluster.heal_and_list_violations(), IsEmpty());
+}
+
 TEST_F(WriteInDoubtOnLatePartner, SurvivesAForcedAttachment) {
   ASSERT_TRUE(cluster.attach_disk(cluster.disk, 1));
   ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
@@ -148,6 +161,19 @@ TEST_F(UnacknowledgedWriteOnLatePartner, DoesNotFollowAReadOfSomeSectors) {
 TEST_F(UnacknowledgedWriteOnLatePartner, DoesNotFollowAReadOfAnEarlierSession) {
   ASSERT_TRUE(cluster.read_block());
   cluster.get_host(1).restart();
+  ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
+  expect_consistent_reads_with_partner();
+}
+
+TEST_F(UnacknowledgedWriteOnLatePartner, DoesNotFollowAReadOfASessionBeforeARepeatedOpenRequest) {
+  ASSERT_TRUE(cluster.read_block());
+  HostNode& owner = cluster.get_host(1);
+  SingleGroupCluster::delay_messages(
+      owner, [](const Message& message) { return message.client.has_open_reply(); });
+  owner.restart();
+  cluster.run_for(3s);
+  owner.frame_filter = nullptr;
+  cluster.get_network().reset_connections({});
   ASSERT_TRUE(cluster.disk.read_range(kOtherBlock));
   expect_consistent_reads_with_partner();
 }

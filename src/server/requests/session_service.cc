@@ -112,6 +112,8 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
   }
   const Session session = decode_session(request.session());
   if (previous_fence == session) {
+    encode_session(context.access.get_history().get_predecessor(request.disk()),
+                   reply.mutable_predecessor());
     for (const uint64_t incarnation : monitor.list_sole_answered_incarnations()) {
       reply.add_sole_answered_incarnations(incarnation);
     }

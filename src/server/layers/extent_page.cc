@@ -47,7 +47,8 @@ ExtentPage list_extent_page(const BlockStore& store, const KeyRange& keys, size_
                           page.extents.push_back(extent);
                           return ++count <= max_count || get_plain_start(extent) < min_end;
                         });
-    if (page.extents.size() > max_count) {
+    // A page that ends at `min_end` cannot shrink. An attempt per layer would take quadratic time.
+    if (page.extents.size() > max_count && min_end < page.end) {
       shorten_page(page, max_count, min_end);
     }
     return true;

@@ -79,6 +79,10 @@ TEST_F(LatencyComparisonTest, AQueueAtThePeersLoadCountsOnlyIfTheTimersAreLateTo
     own = peers;
     EXPECT_FALSE(is_slow({.device_wait_seconds = seconds}));
     EXPECT_FALSE(is_slow({.network_seconds = seconds}));
+    own.set_late_time_share(0.24);
+    EXPECT_FALSE(is_slow({.device_wait_seconds = seconds}));
+    own.set_late_time_share(0.26);
+    EXPECT_TRUE(is_slow({.device_wait_seconds = seconds}));
     own.set_late_time_share(0.7);
     EXPECT_TRUE(is_slow({.device_wait_seconds = seconds}));
     EXPECT_FALSE(is_slow({.device_wait_seconds = 0.03}));

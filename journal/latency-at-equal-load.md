@@ -86,9 +86,29 @@ A larger factor would only make the fault rarer. Such an estimate is now also co
 | before the fix | 1 |
 | after it | none, and no server asks for one |
 
+## A tenant's scans of many layers (QOS-58)
+
+An independent test on processes (model-labelled) put four or five of 12 healthy servers on leave with trims above 220 to 360 snapshots, and three with 0.3.0. Every rule assumes that a tenant's work shows in one of four rates.
+A request that scans 720 layers of 128 extents is one request and eight units, and takes over 10 ms.
+
+The store now counts the entries that it visits, and 128 of them, the most that a request finds in one layer, add one request to the present rate. Such a server is then hot, for every rule that compares loads.
+The proved rate omits them, so they make no peer look slow. No message changes. The CPU time of the scans was not used instead, because a slow CPU raises it too.
+
+A trim took about 20 times as long as a read of the same entries, so the count would have understated it. `list_extent_page` tried to shorten its page after each layer, even at the smallest length, in quadratic time. It now skips that.
+
+| 12 servers with 720 snapshots, one run each on busy cores | Reads/s | Servers on leave | Trims/s | Servers on leave |
+| --- | --- | --- | --- | --- |
+| before | 70 | 1 | 3 | 2 |
+| only the visits of reads counted | 68 | 0 | 3 | 2 |
+| now | 79 | 0 | 41 | 0 |
+| now, with 360 snapshots of three stripes | 279 | 0 | 155 | 0 |
+
+`LayerScanLeave.TrimsAboveManySnapshotsExplainALateEventLoop` fails without the added requests. The scans still delay other disks, because the scheduler does not charge them, and they can now keep a slow server in the pool, as a hot stripe can.
+
 ## Open
 
 - A stolen machine with a loop that runs for over 60% of the time, and timers under twice as late as its peers', leaves only with under 80% of their throughput.
 - A slow device under a hot disk stays once that disk adds more than the peers' spare rate, and so does a slow CPU (QOS-30).
-- A tenant whose requests take much CPU time but few units still looks like a slow CPU (QOS-58), and in a large pool is now found sooner.
+- CPU time that neither a rate nor a visit of the index shows would still look like a slow CPU.
+- A server that keeps up with its peers still leaves for its latency, even if the pool then lacks capacity ([the limit](slow-third.md)).
 - In a small pool, the server estimates the reserved load from its own. That is too low if reads avoid it.

@@ -14,6 +14,8 @@ constexpr Duration kDelayTimerInterval = 5ms;
 /// How long the delay timer runs after a pause. The caller's timer measures only the part of a
 /// pause that follows its deadline. At longer intervals, pauses confirm no slowness.
 constexpr Duration kPauseTrackingTime = 5s;
+/// The most entries of the index that a request finds in one layer.
+constexpr uint64_t kEntriesPerRequest = kMaxFragmentBytes / kSectorBytes;
 
 }  // namespace
 
@@ -35,6 +37,7 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay, bool tracks_paus
   const DeviceStatistics device = context_.device.get_statistics();
   totals_.time = context_.loop.now();
   totals_.units = device.client_units + device.background_units;
+  totals_.visited_entry_count = context_.store.get_visited_entry_count();
   totals_.cpu_time = get_cpu_time_();
   while (history_.size() > 1 && totals_.time - history_[1].time >= kWindow) {
     history_.pop_front();
@@ -59,6 +62,13 @@ pb::SpeedReport SpeedMeter::measure_speed(Duration timer_delay, bool tracks_paus
   current.set_transferred_units(current.written_units() +
                                 (totals_.sent_bytes - start.sent_bytes) / seconds / kUnitBytes);
   *report.mutable_proved() = record_proved_throughput(current);
+  // A request beneath many snapshots takes the CPU time of many, for one unit. That explains a
+  // delay, also in a window without an arrival, but proves no rate of requests.
+  if (current.requests() > 0 || cpu_share_ >= kStarvedCpuShare) {
+    const uint64_t equivalent_count =
+        (totals_.visited_entry_count - start.visited_entry_count) / kEntriesPerRequest;
+    current.set_requests(current.requests() + equivalent_count / seconds);
+  }
   due_units_ = context_.device.get_load().reserved_permille / 1000.0 * device.capacity_units;
   write_latency_ = measure_write_latency(history_.back());
   history_.push_back(totals_);

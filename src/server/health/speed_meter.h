@@ -45,6 +45,7 @@ class SpeedMeter {
     Time time;
     uint64_t units = 0;
     uint64_t request_count = 0;
+    uint64_t visited_entry_count = 0;
     uint64_t written_bytes = 0;
     uint64_t sent_bytes = 0;
     uint64_t timer_count = 0;

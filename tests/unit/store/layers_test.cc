@@ -42,5 +42,20 @@ TEST_F(StoreLayers, PinsPageThroughEachSectorOfTheSelectedLayersOnce) {
   EXPECT_GT(page_count, 1);
 }
 
+TEST_F(StoreLayers, BothKindsOfVisitCountTheirEntries) {
+  constexpr ByteRange kRange{0, kUnitBytes};
+  for (LayerId layer = 0; layer < 5; ++layer) {
+    const RangePin pin =
+        load_range(create_key_range(kGroup, kDisk, move_to_layer(kRange, layer)), 1);
+    put_data(move_to_layer(kRange, layer), layer + 1);
+  }
+  const RangePin pin = load_range({kGroup, {kDisk, 0}, {kDisk, kUnitBytes}, 0, kMaxLayer}, 30);
+  const uint64_t previous_count = store->get_visited_entry_count();
+  store->visit_layers(pin.range, [](const Extent&) {});
+  EXPECT_EQ(store->get_visited_entry_count(), previous_count + 5);
+  store->visit_extents(kGroup, {kDisk, 0}, {kDisk, kUnitBytes}, [](const Extent&) { return true; });
+  EXPECT_EQ(store->get_visited_entry_count(), previous_count + 6);
+}
+
 }  // namespace
 }  // namespace flowdisk

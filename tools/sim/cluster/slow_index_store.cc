@@ -96,6 +96,7 @@ class SlowIndexStore final : public BlockStore {
     check_pinned(range);
     store_->visit_layers(range, visitor);
   }
+  uint64_t get_visited_entry_count() const override { return store_->get_visited_entry_count(); }
 
   bool has_unconfirmed_errors(GroupId group, DiskId disk, ByteRange range) const override {
     check_pinned(create_key_range(group, disk, range));

@@ -22,11 +22,11 @@
   `RestoredOwner.*` and `WriteReplay.SurvivesTheNewAttachEpochOfAMetadataRestore`.
 - **Cost:** A server that was wrongly declared lost cannot return with its data. After each restore, each attached disk opens a new session once, on a host of 0.3.0 [only after its upgrade](RESTORE-59-renewal-of-an-old-agent.md). No format change for 0.3.0.
 
-## Before the owner is confirmed
+## Before the owner is confirmed: an attempt that was undone
 
 The renewal left open the time until the first leader, a disk whose owner is down or runs 0.3.0, and a detached disk. The simulator showed the first, the second without 0.3.0, and the last.
 
-- **Fix:** An attach epoch from before the restore replaces no session that the servers know as unrevoked.
+- **Attempt** (cea1255d and 1418a3ae): An attach epoch from before the restore replaces no session that the servers know as unrevoked.
   - A server with the restored map answers such an open with `RETRY_LATER`. Unlike the refusal above, that is harmless on a server with an old fence, which goes on once it has copied the fences or read a revocation.
   - The manager ignores such an attachment if no server has a session of it. A forced attachment waits for the servers' revocation, so this one never succeeded in the restored history.
     An inventory with an epoch that nobody knows waits for the servers' reports, up to 3 s after the latest one.
@@ -34,12 +34,13 @@ The renewal left open the time until the first leader, a disk whose owner is dow
 - **Failed:** Raising the detached disk's `attach_epoch` instead, which changed what `disk show` prints after a restore (`RecoversLaterAttachmentsFromTheHosts*`).
 - **Cost:** One revocation for each detached disk and restore. An attachment from just before the loss, whose host had reached no server, can end instead of being recovered.
   One that had reached only some waits for a manager. Two lookups for each open of an epoch from before a restore.
-- **Tests:** `LostSite.TakesNoDiskFromServersThatHaveTheRestoredMap`, `TakesNoDiskWhoseOwnerIsDown` and `TakesNoDetachedDisk`.
+- **Why it was undone:** A model-labelled test of the change showed that a forced attachment also succeeds while all servers are down. After a restore, the manager then ignored that attachment, and the fenced VM wrote again
+  (`restore_undoes_attachment_during_server_outage.py`, 2 of 2 runs). The report of one outdated server also ended a running client's export (`restore_trusts_report_of_outdated_server.py`, 4 of 11).
+  Both need only an outage and the documented restore, while the old bug needs a lost site that starts again. The revocation of detached disks rests on the same assumption, and went too.
 
 ## What stays open
 
-A host of the lost site keeps its disk if it opens a session before the remaining servers have read the restored map (`LostSite.TakesNoDiskBeforeTheFirstManagerLeads`, where that takes 0.4 s).
-Until then, the old etcd is the only authority that they know. They would have to delay every takeover while they cannot read etcd, so a forced attachment would wait for each server with a bad link to it.
-
-By reading, it also keeps a migrating disk, whose hosts take over without a revocation, a detached one before the scans have ended, and any if a server that is up does not report within those 3 s.
-A VM that the operator has not moved away continues without the writes that its own site acknowledged.
+A host of the lost site keeps a disk that it has attached there, until a manager has confirmed the owner. That is for good if the owner is down or runs 0.3.0, or the disk is detached; by reading, also if it is migrating.
+The expected failures are `LostSite.TakesNoDiskBeforeTheFirstManagerLeads`, `TakesNoDiskWhoseOwnerIsDown` and `TakesNoDetachedDisk`.
+To the servers, that attachment looks like one from just before the loss, which a restore must recover. A further attempt needs evidence of the site, such as the hosts that the operator declares lost.
+A VM that the operator has not moved away also continues without the writes that its own site acknowledged.

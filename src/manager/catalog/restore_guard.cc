@@ -95,11 +95,6 @@ Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecor
              : check_every_host_reported(state, disk);
 }
 
-bool is_detachment_confirmed(const LeaderState& state, const pb::DiskRecord& disk) {
-  const AccessTable::DiskAccess access = state.access.get_access(disk.id());
-  return !has_later_owner(state, access, disk) && !has_unreported_migration(access, disk);
-}
-
 Result<> check_restored_export(const LeaderState& state, const pb::DiskRecord& disk,
                                const std::string& host) {
   if (!has_restored_owner(disk) || (host != disk.host() && host != disk.standby_host())) {

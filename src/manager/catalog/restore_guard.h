@@ -14,8 +14,6 @@ std::vector<std::string> list_unreported_hosts(const LeaderState& state);
 Result<> check_no_unreported_migration(const LeaderState& state, const pb::DiskRecord& disk);
 /// Fails if a host that has not reported may hold an attachment of `disk` that the catalog lacks.
 Result<> check_no_unreported_owner(const LeaderState& state, const pb::DiskRecord& disk);
-/// Returns true if the servers' reports so far show no export of the detached `disk`.
-bool is_detachment_confirmed(const LeaderState& state, const pb::DiskRecord& disk);
 /// Also fails if the name of `disk` may belong to an orphan.
 Result<> check_restored_attachment(const LeaderState& state, const pb::DiskRecord& disk);
 /// Fails if the export that the restored `disk` has on `host` may have ended after the backup. What

@@ -15,9 +15,6 @@
 namespace flowdisk {
 namespace {
 
-/// From the latest report. It covers the servers' search for a new leader.
-constexpr Duration kAccessReportTimeout = 3s;
-
 /// Returns true if `attachment` on `host` shows a change after the backup.
 bool is_newer(const pb::Attachment& attachment, const std::string& host,
               const pb::DiskRecord& disk) {
@@ -132,7 +129,7 @@ void repeat_revocation(const pb::DiskRecord& disk, const pb::Revocation& revocat
 
 }  // namespace
 
-RestoreReconciler::RestoreReconciler(EventLoop& loop, const Catalog& catalog, CatalogWriter& writer,
+RestoreReconciler::RestoreReconciler(const Catalog& catalog, CatalogWriter& writer,
                                      PeerTable& peers, AttachmentFeed& feed, OrphanTable& orphans,
                                      const AccessTable& access, const PoolMonitor& pool,
                                      std::string manager_name, std::string secret,
@@ -146,12 +143,7 @@ RestoreReconciler::RestoreReconciler(EventLoop& loop, const Catalog& catalog, Ca
       pool_(pool),
       manager_name_(std::move(manager_name)),
       secret_(std::move(secret)),
-      restore_epoch_(restore_epoch),
-      report_timer_(loop, [this] { start_reconciliations(); }) {
-  if (restore_epoch != 0) {
-    report_timer_.start_after(kAccessReportTimeout);
-  }
-}
+      restore_epoch_(restore_epoch) {}
 
 void RestoreReconciler::handle_host_connected(const std::string& host) {
   if (restore_epoch_ == 0) {
@@ -159,42 +151,15 @@ void RestoreReconciler::handle_host_connected(const std::string& host) {
     return;
   }
   awaited_hosts_.insert(host);
-  waiting_inventories_.erase(host);
   pb::ControlMessage message;
   message.mutable_inventory_request();
   peers_.send_to_host(host, message);
 }
 
 void RestoreReconciler::handle_inventory(const std::string& host, const pb::Inventory& inventory) {
-  if (awaited_hosts_.contains(host)) {
-    waiting_inventories_.emplace(host, inventory);
-    start_reconciliations();
+  if (awaited_hosts_.erase(host) == 0) {
+    return;
   }
-}
-
-void RestoreReconciler::start_reconciliations() {
-  const bool awaits_servers =
-      report_timer_.is_pending() && !access_.has_every_report(pool_.get_map());
-  const auto is_unknown = [this](const pb::Attachment& attachment) {
-    const pb::DiskRecord* disk = catalog_.find_disk(attachment.disk());
-    return !attachment.view().is_read_only() && attachment.attach_epoch() < restore_epoch_ &&
-           attachment.attach_epoch() >
-               std::max(disk != nullptr ? disk->attach_epoch() : 0,
-                        access_.get_access(attachment.disk()).owner_attach_epoch);
-  };
-  std::erase_if(waiting_inventories_, [&](const auto& entry) {
-    const auto& [host, inventory] = entry;
-    if (awaits_servers && std::ranges::any_of(inventory.attachments(), is_unknown)) {
-      return false;
-    }
-    reconcile_inventory(host, inventory);
-    return true;
-  });
-}
-
-void RestoreReconciler::reconcile_inventory(const std::string& host,
-                                            const pb::Inventory& inventory) {
-  awaited_hosts_.erase(host);
   queued_hosts_.insert(host);
   const bool has_unknown_disk =
       std::ranges::any_of(inventory.attachments(), [this](const pb::Attachment& attachment) {
@@ -228,10 +193,6 @@ void RestoreReconciler::reconcile_inventory(const std::string& host,
 }
 
 void RestoreReconciler::handle_access_report(const pb::AccessReport& report) {
-  if (report_timer_.is_pending()) {
-    report_timer_.start_after(kAccessReportTimeout);
-    start_reconciliations();
-  }
   std::set<DiskId> ids;
   for (const pb::Revocation& revocation : report.revocations()) {
     if (revocation.migration_epoch() != 0) {
@@ -283,20 +244,6 @@ void RestoreReconciler::handle_orphan_report(const pb::OrphanReport& report) {
 bool RestoreReconciler::has_inventory(const std::string& host) const {
   return peers_.is_connected(Role::kHost, host) && !awaited_hosts_.contains(host) &&
          !queued_hosts_.contains(host);
-}
-
-bool RestoreReconciler::is_unconfirmed_takeover(const pb::Attachment& attachment,
-                                                const std::string& host) const {
-  const AccessTable::DiskAccess access = access_.get_access(attachment.disk());
-  const uint32_t owner_epoch = access.owner_attach_epoch;
-  // A migration's hosts take over without a revocation. A server that was down has older sessions.
-  if (owner_epoch == 0 || owner_epoch < access.minimum_attach_epoch ||
-      attachment.attach_epoch() <= owner_epoch || is_migration_open(access.migration_epoch) ||
-      !access_.has_every_report(pool_.get_map())) {
-    return false;
-  }
-  return access.owner_name != host && attachment.renewed_attach_epoch() != owner_epoch &&
-         !find_server(pool_.get_map(), access.owner_name);
 }
 
 bool RestoreReconciler::has_migration_ended(const pb::DiskRecord& migration,
@@ -509,11 +456,6 @@ void RestoreReconciler::plan_reconciliation(const std::string& host, const pb::I
          !verify_attachment_token(attachment.token(), secret_, id, attachment.attach_epoch(), host,
                                   attachment.view())) ||
         !owned_ids.insert(id).second) {
-      continue;
-    }
-    if (attachment.attach_epoch() < restore_epoch_ && is_unconfirmed_takeover(attachment, host)) {
-      spdlog::warn("ignoring attach epoch {} of disk {:x} on host {}, which no server knows",
-                   attachment.attach_epoch(), id, host);
       continue;
     }
     const pb::DiskRecord* stored = catalog_.find_disk(id);

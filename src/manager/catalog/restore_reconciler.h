@@ -18,10 +18,10 @@ namespace flowdisk {
 class RestoreReconciler {
  public:
   /// `restore_epoch` is 0 if the metadata was never restored.
-  RestoreReconciler(EventLoop& loop, const Catalog& catalog, CatalogWriter& writer,
-                    PeerTable& peers, AttachmentFeed& feed, OrphanTable& orphans,
-                    const AccessTable& access, const PoolMonitor& pool, std::string manager_name,
-                    std::string secret, uint32_t restore_epoch);
+  RestoreReconciler(const Catalog& catalog, CatalogWriter& writer, PeerTable& peers,
+                    AttachmentFeed& feed, OrphanTable& orphans, const AccessTable& access,
+                    const PoolMonitor& pool, std::string manager_name, std::string secret,
+                    uint32_t restore_epoch);
 
   /// Starts the host's feed, after reconciling its inventory if the metadata was restored.
   void handle_host_connected(const std::string& host);
@@ -37,13 +37,6 @@ class RestoreReconciler {
   bool has_inventory(const std::string& host) const;
 
  private:
-  /// Reconciles the waiting inventories. One with an attach epoch that neither the catalog nor a
-  /// server knows first waits for the other servers' reports.
-  void start_reconciliations();
-  void reconcile_inventory(const std::string& host, const pb::Inventory& inventory);
-  /// Returns true if `attachment` would replace another host's session that no server knows as
-  /// revoked, although no server has a session of it. The etcd of a lost site may have issued it.
-  bool is_unconfirmed_takeover(const pb::Attachment& attachment, const std::string& host) const;
   /// Calls `revive_retired_disk` for each retired disk with a later attachment.
   void plan_revivals(const std::string& host, const pb::Inventory& inventory,
                      CatalogChange& change) const;
@@ -94,10 +87,6 @@ class RestoreReconciler {
   std::set<std::string> awaited_hosts_;
   /// Their inventories wait in `writer_`, behind changes that must not rely on them.
   std::multiset<std::string> queued_hosts_;
-  /// Of hosts in `awaited_hosts_`.
-  NameMap<pb::Inventory> waiting_inventories_;
-  /// Pending while inventories may wait for the servers' access reports.
-  Timer report_timer_;
 };
 
 }  // namespace flowdisk

@@ -1,7 +1,6 @@
 #include "manager/catalog/restored_owner_renewer.h"
 
 #include "manager/catalog/metadata_restore.h"
-#include "manager/catalog/restore_guard.h"
 #include "manager/leader_state.h"
 
 namespace flowdisk {
@@ -20,14 +19,6 @@ bool has_confirmed_owner(const LeaderState& state, const pb::DiskRecord& disk) {
   return state.feed.find_status(disk, disk.host())->export_generation() != 0 &&
          access.owner_attach_epoch <= disk.attach_epoch() &&
          access.migration_epoch <= disk.migration_epoch();
-}
-
-/// Returns true if `disk` is detached, and the restored manager has yet to revoke the attach epochs
-/// that only a lost site can have issued.
-bool has_unrevoked_epochs(const LeaderState& state, const pb::DiskRecord& disk) {
-  return disk.host().empty() && has_restored_owner(disk) &&
-         disk.minimum_attach_epoch() < disk.attach_epoch_floor() &&
-         is_detachment_confirmed(state, disk);
 }
 
 }  // namespace
@@ -58,8 +49,6 @@ void RestoredOwnerRenewer::plan_renewals(CatalogChange& change) const {
     if (has_confirmed_owner(state_, disk) &&
         state_.host_processes.has_upgraded_agent(disk.host())) {
       change.put_disk(renew_attach_epoch(disk));
-    } else if (has_unrevoked_epochs(state_, disk)) {
-      change.put_disk_and_revoke(disk, disk.attach_epoch_floor());
     }
   }
 }

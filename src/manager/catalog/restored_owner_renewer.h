@@ -1,6 +1,5 @@
 // A site that a restore has declared lost may go on with its own etcd, and attach disks with valid
-// tokens. Each owner that the remaining servers confirm therefore gets an attach epoch above those,
-// and those of a detached disk are revoked.
+// tokens. Each owner that the remaining servers confirm therefore gets an attach epoch above those.
 #pragma once
 
 #include "runtime/event_loop.h"

@@ -72,19 +72,6 @@ Result<> AccessControl::open_session(const pb::OpenRequest& request, const std::
   return {};
 }
 
-bool AccessControl::is_unconfirmed_takeover(const pb::OpenRequest& request,
-                                            const std::string& host_name,
-                                            uint32_t restore_epoch) const {
-  const uint32_t epoch = request.session().attach_epoch();
-  if (epoch >= restore_epoch) {
-    return false;
-  }
-  const uint32_t fence_epoch = store_.get_fence(request.disk()).attach_epoch;
-  return fence_epoch != 0 && epoch > fence_epoch &&
-         fence_epoch >= revocations_.get_minimum_attach_epoch(request.disk()) &&
-         get_owner_name(request.disk()) != host_name;
-}
-
 void AccessControl::merge_layers(const pb::OpenRequest& request) {
   if (request.watermark() > 0 && request.watermark() <= kMaxSequence) {
     history_.advance_watermark(request.disk(),

@@ -37,11 +37,6 @@ class AccessControl {
   /// Raises the disk's fence and authorizes the session on this process. Fails with
   /// `ErrorCode::kConflict` if another session owns the disk.
   Result<> open_session(const pb::OpenRequest& request, const std::string& host_name);
-  /// Returns true if `request` has an attach epoch from before the restore of `restore_epoch`, and
-  /// would fence another host's session that no revocation has ended. The etcd of a lost site may
-  /// have issued that epoch, so it must wait for the restored manager's revocation.
-  bool is_unconfirmed_takeover(const pb::OpenRequest& request, const std::string& host_name,
-                               uint32_t restore_epoch) const;
   /// Returns true if `session` is the first, and so the lowest, writing session of `disk` that this
   /// process has authorized.
   bool is_first_session(DiskId disk, Session session) const {

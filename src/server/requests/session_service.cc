@@ -72,9 +72,7 @@ void answer_open(const ServerContext& context, const PeerMonitor& monitor,
   const bool uses_layers =
       request.has_view() || request.top_layer() > 0 || request.sealed_layer() > 0;
   if (!context.maps.is_up() || (uses_layers && !is_upgrade_finalized(context.maps.get_map())) ||
-      are_different_pools(request.pool_id(), context.maps.get_map().pool_id()) ||
-      context.access.is_unconfirmed_takeover(request, connection->host_name,
-                                             context.maps.get_map().restore_epoch())) {
+      are_different_pools(request.pool_id(), context.maps.get_map().pool_id())) {
     reply.set_status(pb::OpenReply::RETRY_LATER);
     connection->send(MessageType::kClient, message);
     return;

@@ -220,6 +220,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [STALE-35: the handover window dropped an honest host's log](STALE-35-closed-handover-window.md)
 - [STALE-36: Servers skipped an honest replay in a sealed layer](STALE-36-replay-skipped-in-sealed-layer.md)
 - [STALE-37 and STALE-38: a late replay log protected only the disk's next owner](STALE-37-late-replay-log.md)
+- [STALE-39: An unacknowledged write appeared after a snapshot that lacks it](STALE-39-late-write-after-a-snapshot.md)
 - [A server's map change could replace a restored map](STALE-map-revision-repeats.md)
 
 ### REPAIR: damaged data and its repair
@@ -556,6 +557,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [RESTORE-60 and RESTORE-61: a second restore and a returned disk with a clone](RESTORE-60-snapshot-of-a-returned-disk.md)
 - [RESTORE-62 and ACCESS-14: A detachment before the servers' reports hid a fence](RESTORE-62-early-detachment.md)
 - [RESTORE-63: A second restore truncated a size that the first had taken from the host](RESTORE-63-reported-resize.md)
+- [RESTORE-64: A second restore deleted the snapshots of a returned disk (partly fixed)](RESTORE-64-snapshots-of-a-revived-disk.md)
 
 ### SNAP: snapshots
 

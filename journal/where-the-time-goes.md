@@ -341,3 +341,31 @@ Without I/O threads, servers that lost over two cores took 21.9 ms for a write, 
 
 Was the fall from 89.2% at 7697a3b1 to 73.7% at the release a regression, and what do the finished changes gain? Only builds that alternate on the same machines can say, so each of the three runs three times on a quarter of the pool, with the faults above.
 Then the main job runs at full size, because the share of slow machines has been larger there.
+
+## Three builds on a quarter of the pool
+
+The same pool and faults as in the previous table, on other machines. The order was A B C, B C A, C A B, and each cell lists a build's runs in their order. A had no cap on the machines that are wholly out.
+
+| | A: 2763506c | B: 278259cf | C: 7697a3b1 |
+| --- | --- | --- | --- |
+| servers that lost over a quarter of their CPU time, of 34 | 3, 1, 1 | 3, 3, 0 | 3, 2, 1 |
+| windows met, % | 100, **99.98**, 100 | 100, **96.76**, 100 | **99.77, 99.93, 97.86** |
+| on hosts that lost under a quarter, % | 100, 100, 100 | 100, **97.08**, 100 | **99.77, 99.94, 98.05** |
+| windows met within the exemptions, % | 93.9, 96.8, 96.1 | 96.9, 90.3, 98.2 | 92.1, 98.7, 93.6 |
+| thousands of device units/s, of 421 | 334, 365, 390 | 364, 311, 388 | 327, 371, 341 |
+| longest stall, s; P1 to P4 held in each run | 7.1, 4.8, 3.1 | 6.8, 7.0, 3.4 | 7.1, 3.7, 7.0 |
+| runs of misses without an event | none of 53 | none of 125 | **1** of 82 |
+| median write in the agent, ms | 10.9, 9.8, 8.9 | 11.4, 13.0, 9.9 | 12.9, 12.0, 9.7 |
+| the payment disks' p99, from their schedule, ms | 680, 262, 299 | 371, 1,842, 93 | 3,305, 81, 882 |
+| cores of a server's process | 0.71, 0.73, 0.74 | 0.73, 0.72, 0.74 | 0.87, 0.93, 0.89 |
+| cores of four agents | 1.02, 1.05, 1.05 | 1.07, 1.04, 1.06 | 1.34, 1.40, 1.34 |
+| 3,000 disks created and attached, s | 3.0, 2.3, 2.1 | 2.5, 2.8, 2.3 | 2.0, 2.4, 1.9 |
+
+- **The fall from 89.2 to 73.7% shows no regression here.** The release and 7697a3b1 each had one bad run, and the release takes a fifth less CPU time. But these machines had at most a tenth of slow servers, where the run with 73.7% had a third.
+- The new build had no bad run. Three runs cannot show that it never has one, and its CPU time is the release's.
+
+### Why attaching took 24 s
+
+The manager commits 40 disks in each etcd transaction, one transaction at a time, so creating and attaching 12,000 disks is 600 round trips to etcd. In the table above each took 13 to 20 ms, in every build, which gives 8 to 12 s at full size.
+On the eighth of the pool, the release's took 83 ms, while the busiest control machine lost 2.3 of its 4 cores; the two other builds took 22 and 40 ms, at 1.0 and 1.7 stolen cores. So 24 s are 40 ms for each transaction, which a slow etcd member explains.
+The record of that run was not kept, so its control machines could not be checked. Nothing was changed.

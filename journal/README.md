@@ -168,6 +168,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Review of the checks that changed after 0.3.0](review-of-checks-after-0.3.0.md)
 - [Review of the checks and assumptions that changed after 3b422945](review-of-checks-after-3b422945.md)
 - [Review of the checks and promises that changed after 953cf9a1](review-of-checks-after-953cf9a1.md)
+- [Review of the checks that changed after 6324e461](review-of-checks-after-6324e461.md)
 - [Review of the checks that changed after f2b0da5](review-of-checks-in-0.3.0.md)
 - [Review of the fixes for data loss and outages](review-of-safety-fixes.md)
 - [Review of the assumptions that three fixes added to the fault model](review-of-the-fault-model.md)

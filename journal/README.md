@@ -456,6 +456,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-55: a device with writes of 60 ms keeps its groups](QOS-55-device-with-slow-writes.md)
 - [QOS-60: the main job misses windows on starved machines (open)](QOS-60-starved-hosts.md)
 - [QOS-62: a storm's onset can take the p99 beyond its goal (open)](QOS-62-onset-of-a-storm.md)
+- [QOS-63: a server's batches halved an unreserved writer at depth 1](QOS-63-batches-in-servers.md)
 
 ### SPACE: space
 
@@ -495,6 +496,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [SPACE-39 and SPACE-40: A move within a machine leaves both copies there (one is open)](SPACE-39-move-within-a-machine.md)
 - [SPACE-41: the rollback of a disk with reserved space purged deleted disks](SPACE-41-rollback-purges-deleted-disks.md)
 - [SPACE-43: a rollback enlarged reserved space without admission](SPACE-43-rollback-grows-reservation.md)
+- [SPACE-48: the zeros ahead of the log filled a small file system](SPACE-48-zeros-beyond-the-prefix.md)
 
 ### GROW: growth
 
@@ -559,6 +561,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [RESTORE-62 and ACCESS-14: A detachment before the servers' reports hid a fence](RESTORE-62-early-detachment.md)
 - [RESTORE-63: A second restore truncated a size that the first had taken from the host](RESTORE-63-reported-resize.md)
 - [RESTORE-64: A second restore deleted the snapshots of a returned disk (partly fixed)](RESTORE-64-snapshots-of-a-revived-disk.md)
+- [RESTORE-65: stopping a VM takes 35 s after a restore without servers (open)](RESTORE-65-hook-waits-without-servers.md)
 
 ### SNAP: snapshots
 

@@ -74,13 +74,13 @@ The limit and the takeovers without the requests by latency met only 80 to 85% i
 
 A tenth of the machines may always be out, because admission leaves that free. Beyond it, the reservations in use must fit into 95% of what stays in service, and most machines must serve all of their groups.
 A slow server that throttles the disks lowers the measured load, and so may leave even a full pool. The exchange of a quarter between servers at the limit was therefore removed.
-The price is that the leaves can exceed what the demand allows: `ManyLeaves.EndWhereTheOthersWouldLackTheCapacity` needs the shares of 8.84 servers, and one of its seeds keeps 8. That bound is an expected failure.
+The price is that the leaves can exceed what the demand allows: `ManyLeaves.EndWhereTheOthersWouldLackTheCapacity` needs the shares of 8.84 servers, and one of its seeds keeps 8. That bound was an expected failure until QOS-64.
 
 The heartbeats carry the reserved load only while a server is on leave. The first version always sent it, which changed the random stream of every simulator test. The first map of a burst therefore relies on the committer's own load.
 
 The 95% is not calibrated. The first oracle meets every window at 94%, but `scenarios/slow-third.toml` with all slow servers out does not. The limit counts no capacity for the groups in which a slow server must stay, which are 8% of the pool's load here (computed).
 
-**Open: leaves at the onset of a load exceed the capacity, and stay.** An independent test on processes (model-labelled) paused 5 of 12 servers for 40% of the time, and raised the load at once to 80% reserved.
+**Leaves at the onset of a load exceeded the capacity, and stayed ([QOS-64](QOS-64-leaves-exceed-capacity.md) has the fix).** An independent test on processes (model-labelled) paused 5 of 12 servers for 40% of the time, and raised the load at once to 80% reserved.
 All five gave up groups within 1.1 s, and the disks then got 963 of 1,200 IOPS. With 0.3.0 none left, and they got over 1,300. Two causes are inferred, and no fix was tried:
 
 - The measured load lags at an onset, and nothing takes a leave back.

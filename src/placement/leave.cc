@@ -171,6 +171,12 @@ bool is_within_slow_leave_limit(const pb::ClusterMap& map, ServerId server,
          reserved_load <= kMaxReservedShare * serving_share;
 }
 
+bool exceeds_fixed_leave_limit(const pb::ClusterMap& map) {
+  const std::vector<uint32_t> quarters =
+      list_machine_quarters(map, [](ServerId) { return false; }, 0);
+  return compute_absent_share(quarters) > compute_absent_machine_limit(quarters.size());
+}
+
 Result<> check_planned_restart(const pb::ClusterMap& map, ServerId server,
                                std::span<const ServerId> unavailable_servers) {
   if (!is_upgrade_finalized(map)) {

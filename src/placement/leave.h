@@ -62,6 +62,8 @@ inline bool is_copy_deferred(const pb::Group& group, const pb::Member& member) {
 /// tenth, may always be out. In a pool on one machine, each server counts as a machine.
 bool is_within_slow_leave_limit(const pb::ClusterMap& map, ServerId server,
                                 uint32_t served_quarters, double reserved_load);
+/// Returns true if the shares that are out by choice exceed those of two machines and of a tenth.
+bool exceeds_fixed_leave_limit(const pb::ClusterMap& map);
 /// Fails unless the pool can spare `server`, which is up, beside `unavailable_servers`: each of its
 /// groups keeps a complete copy and a second server, and at most two machines or a tenth are out by
 /// choice, or a fifth with the shares that servers on trial have left. Also fails until the upgrade

@@ -14,13 +14,17 @@ class ManyLeaves : public testing::TestWithParam<uint64_t> {
  protected:
   static constexpr uint32_t kServerCount = 12;
 
-  /// Half of the requests are writes, so that the disks use 1.5 device units for each.
-  void start_workloads(uint64_t reservation) {
+  void add_disks(uint64_t reservation) {
     for (size_t index = 0; index < 4; ++index) {
       SimDisk& disk =
           cluster.add_disk({.host = index % 2, .size_bytes = 6 * kMiB, .reservation = reservation});
       EXPECT_TRUE(disk.write_range({0, disk.get_size()}));
     }
+  }
+
+  /// Half of the requests are writes, so that the disks use 1.5 device units for each.
+  void start_workloads(uint64_t reservation) {
+    add_disks(reservation);
     for (const auto& disk : cluster.get_disks()) {
       disk->start_workload({.rate = static_cast<double>(reservation),
                             .queue_depth = 128,
@@ -30,13 +34,21 @@ class ManyLeaves : public testing::TestWithParam<uint64_t> {
     cluster.run_for(2s);
   }
 
-  void starve_random_servers(size_t count) {
+  /// A `rate` of 0 selects closed loops.
+  void start_writes(double rate) {
+    for (const auto& disk : cluster.get_disks()) {
+      disk->start_workload(
+          {.rate = rate, .queue_depth = 256, .write_share = 1, .sizes = {{kSectorBytes}}});
+    }
+  }
+
+  void starve_random_servers(size_t count,
+                             const CpuOptions& options = {
+                                 .speed = 1, .steal_fraction = 0.6, .steal_pause = {50ms, 100ms}}) {
     while (slow_servers.size() < count) {
       const auto server = static_cast<ServerId>(random.generate_below(kServerCount));
       slow_servers.insert(server);
-      cluster.get_simulation().set_cpu_options(
-          cluster.get_server(server).get_name(),
-          {.speed = 1, .steal_fraction = 0.6, .steal_pause = {50ms, 100ms}});
+      cluster.get_simulation().set_cpu_options(cluster.get_server(server).get_name(), options);
     }
     cluster.record_failover("machines lose their CPU time");
   }
@@ -53,6 +65,14 @@ class ManyLeaves : public testing::TestWithParam<uint64_t> {
 
   size_t count_leaves() const {
     return std::ranges::count_if(cluster.get_map().servers(), is_on_leave);
+  }
+
+  uint32_t count_all_served_quarters() const {
+    uint32_t quarters = 0;
+    for (const pb::ServerEntry& entry : cluster.get_map().servers()) {
+      quarters += count_served_quarters(entry);
+    }
+    return quarters;
   }
 
   Random random{GetParam()};
@@ -101,13 +121,59 @@ TEST_P(ManyLeaves, EndWhereTheOthersWouldLackTheCapacity) {
   start_workloads(1400);
   starve_random_servers(5);
   cluster.run_for(12s);
-  uint32_t served_quarters = 0;
-  for (const pb::ServerEntry& entry : cluster.get_map().servers()) {
-    served_quarters += count_served_quarters(entry);
+  EXPECT_THAT(count_all_served_quarters() / 4.0, testing::AllOf(testing::Gt(8), testing::Lt(9.6)));
+}
+
+TEST_P(ManyLeaves, ShrinkWithoutFlappingWhenTheReservedLoadRises) {
+  // The writes then take 80% of the devices.
+  constexpr uint64_t kReservation = 1200;
+  add_disks(kReservation);
+  start_writes(kReservation / 20.0);
+  starve_random_servers(5);
+  ASSERT_TRUE(cluster.wait_until([this] { return count_leaves() == 5; }, 20s));
+  ASSERT_TRUE(cluster.stop_workloads());
+  start_writes(0);
+  cluster.run_for(15s);
+  for (int window = 0; window < 5; ++window) {
+    const uint32_t previous_quarters = count_all_served_quarters();
+    const auto period = cluster.run_period(5s);
+    EXPECT_GE(count_all_served_quarters(), previous_quarters) << window;
+    for (const auto& disk : cluster.get_disks()) {
+      EXPECT_GT(disk->measure_period(period).request_count, 0.98 * kReservation * 5) << window;
+    }
   }
-  EXPECT_THAT(served_quarters / 4.0, testing::AllOf(testing::Gt(7), testing::Lt(9.6)));
-  // The limit follows the load that the slow servers let through, which is below the demand.
-  expect_unless_open_bug("QOS-60", served_quarters / 4.0, testing::Gt(8));
+  // The servers leave again once the pool can afford it.
+  ASSERT_TRUE(cluster.stop_workloads());
+  start_writes(kReservation / 20.0);
+  EXPECT_TRUE(cluster.wait_until([this] { return count_leaves() == 5; }, 20s));
+  heal_and_expect_intact_copies();
+}
+
+TEST_P(ManyLeaves, ContinueInAnOverloadIfTheServersAreFarTooSlow) {
+  constexpr uint64_t kReservation = 1200;
+  add_disks(kReservation);
+  start_writes(0);
+  cluster.run_for(2s);
+  starve_random_servers(4, {.speed = 0.004, .steal_fraction = 0.5, .steal_pause = {4ms, 20ms}});
+  // A return of these servers to a quarter of their groups would stall the disks.
+  std::set<ServerId> absent_servers;
+  const auto has_returned_on_trial = [&](ServerId server) {
+    const pb::ServerEntry& entry = cluster.get_map().servers(static_cast<int>(server));
+    if (is_on_leave(entry) && count_served_quarters(entry) == 0) {
+      absent_servers.insert(server);
+    } else if (!is_on_trial(entry)) {
+      absent_servers.erase(server);
+    }
+    return is_on_trial(entry) && absent_servers.contains(server);
+  };
+  EXPECT_FALSE(cluster.wait_until(
+      [&] { return std::ranges::any_of(slow_servers, has_returned_on_trial); }, 15s));
+  // Eight servers deliver 83% of the reservations.
+  const auto period = cluster.run_period(15s);
+  for (const auto& disk : cluster.get_disks()) {
+    expect_unless_open_bug("QOS-65", disk->measure_period(period).request_count,
+                           testing::Gt(0.75 * kReservation * 15));
+  }
 }
 
 }  // namespace

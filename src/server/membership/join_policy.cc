@@ -55,6 +55,7 @@ Result<> check_addresses(const pb::ServerEntry& entry, const std::vector<std::st
 
 void JoinPolicy::update_state() {
   return_schedule_.update_state();
+  overload_guard_.update_state();
   const bool is_up = context_.maps.is_up();
   if (std::exchange(was_up_, is_up) != is_up) {
     stable_since_ = state_change_time_ = context_.loop.now();
@@ -142,6 +143,11 @@ void JoinPolicy::add_leave_request(pb::MembershipReport& report) const {
   } else if (quarters == 0 ? has_outlasted_departure() : return_schedule_.is_step_due()) {
     report.set_requested_quarters(return_schedule_.choose_more_quarters());
   }
+  if (const uint32_t required_quarters = overload_guard_.get_required_quarters();
+      (report.has_requested_quarters() ? report.requested_quarters() : quarters) <
+      required_quarters) {
+    report.set_requested_quarters(required_quarters);
+  }
 }
 
 uint32_t JoinPolicy::choose_served_quarters() const {
@@ -150,7 +156,7 @@ uint32_t JoinPolicy::choose_served_quarters() const {
   }
   // Otherwise a group needs this server, and gets it in any case.
   return !probation_.is_running() && has_regained_speed() ? return_schedule_.choose_more_quarters()
-                                                          : 0;
+                                                          : overload_guard_.get_required_quarters();
 }
 
 // Without load, a slow link or CPU looks healthy, so the end of a departure is a trial.
@@ -191,6 +197,10 @@ std::optional<pb::JoinOffer::Readiness> JoinPolicy::choose_readiness(
   if (monitor_.get_device_problem().empty() && now - state_change_time_ >= kRejoinDelay &&
       has_full_substitute()) {
     // Overwrites wait for a partial copy that has no room.
+    return pb::JoinOffer::DUE;
+  }
+  if (is_out_on_leave(entry) && overload_guard_.get_required_quarters() > 0 &&
+      has_healthy_device()) {
     return pb::JoinOffer::DUE;
   }
   if (probation_.is_running() || (is_out_voluntarily(entry) && !has_regained_speed())) {

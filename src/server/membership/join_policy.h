@@ -6,6 +6,7 @@
 #include "protocol/membership.pb.h"
 #include "server/health/device_probation.h"
 #include "server/health/speed_monitor.h"
+#include "server/membership/overload_guard.h"
 #include "server/membership/return_schedule.h"
 
 namespace flowdisk {
@@ -51,6 +52,7 @@ class JoinPolicy {
   const Time start_time_ = context_.loop.now();
   DeviceProbation probation_{context_, monitor_};
   ReturnSchedule return_schedule_{context_, speed_};
+  OverloadGuard overload_guard_{context_, monitor_, speed_};
   Time probation_time_ = Time::min();
   Time refusal_log_time_ = Time::min();
   bool was_duplicate_ = false;

@@ -14,8 +14,6 @@ constexpr int kMaxBackoffCount = 3;
 /// Reads move to the other copy, so a server can keep this many times its share of the groups. That
 /// holds while up to half of the requests are writes.
 constexpr double kGroupsPerSpeed = 1.5;
-/// A slower server adds little capacity, and one hot group can overload it.
-constexpr double kMinServingSpeed = 0.25;
 
 }  // namespace
 

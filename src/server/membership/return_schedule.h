@@ -12,6 +12,8 @@ namespace flowdisk {
 inline constexpr Duration kEvictionMemory = 120s;
 /// Multiplies the delay of a slow server whose probes show no recovery. Its return is a trial.
 inline constexpr int kTrialDelayFactor = 16;
+/// A slower server adds little capacity, and one hot group can overload it.
+inline constexpr double kMinServingSpeed = 0.25;
 
 class ReturnSchedule {
  public:

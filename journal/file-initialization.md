@@ -40,12 +40,13 @@ The wrapper changes no byte that a read returns, so the store and its format are
 
 It saves latency, and no CPU time at a fixed rate: faster commits are smaller and more frequent. That is what the commit delay corrects.
 
-**Its cost:** each block of the file is written twice in its first use, unless the commits exceed 256 KiB. A sparse file takes up to 6 MiB more.
+**Its cost:** each block of the file is written twice in its first use, unless the commits exceed 256 KiB.
 
 ## A fault of the first version
 
 An independent tester filled the file system of a store that uses only a prefix of its file. The zeros went beyond that prefix, and took the space that it leaves to others; with a sparse file, the server then ended with `ENOSPC`.
-A file for which its file system lacks room is now not initialized (`AddsNoBlockToAFileThatExceedsItsFileSystem`).
+The zeros also enlarged the sparse files of a test cluster, which `test_empty_16_tib_disk_uses_no_space` found. Both have one cause, so only a fully allocated file is now initialized (`AddsNoBlockToASparseFile`).
+A deployed server allocates its file at its start.
 
 ## Tests
 

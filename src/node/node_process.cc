@@ -23,6 +23,7 @@
 #include "linux/files/file_allocation.h"
 #include "linux/files/file_operations.h"
 #include "linux/files/file_storage.h"
+#include "linux/files/initializing_storage.h"
 #include "linux/files/state_file.h"
 #include "linux/loop/heap_trimmer.h"
 #include "linux/loop/memory_limit.h"
@@ -192,11 +193,12 @@ class NodeProcess {
   void run_server() {
     create_directory_tree(self_.device.parent_path());
     const bool has_threads = self_.io_thread_count.value_or(get_default_io_thread_count()) > 0;
-    const auto storage = get_or_throw(
+    std::unique_ptr<Storage> storage = get_or_throw(
         open_file_storage(*loop_, self_.device, self_.device_size.value_or(0),
                           has_threads ? std::optional(StorageOffloadThreshold{}) : std::nullopt));
     const uint64_t device_bytes = storage->get_size();
     auto [writable_bytes, device_warning] = allocate_device(device_bytes);
+    storage = create_initializing_storage(std::move(storage), find_unwritten_chunks(self_.device));
     const auto metadata = connect_metadata();
     // Two host names with one port share the wildcard address.
     std::set<std::string> addresses;

@@ -14,9 +14,7 @@
 #include "base/lifetime.h"
 #include "base/object_pool.h"
 #include "linux/files/device_geometry.h"
-#include "linux/files/file_allocation.h"
 #include "linux/files/file_operations.h"
-#include "linux/files/initializing_storage.h"
 #include "linux/loop/ring.h"
 
 namespace flowdisk {
@@ -258,18 +256,12 @@ Result<std::unique_ptr<Storage>> open_file_storage(
       return std::unexpected(synced.error());
     }
   }
-  std::vector<bool> is_chunk_unwritten;
-  // Zeros beyond a writable prefix would take the space that it leaves to others.
-  if (const auto prefix_bytes = find_writable_prefix(path); prefix_bytes && !*prefix_bytes) {
-    is_chunk_unwritten = find_unwritten_chunks(*file);
-  }
   const auto create_storage = [shared = std::make_shared<const FileDescriptor>(std::move(*file)),
                                path, size](LinuxLoop& owner) -> std::unique_ptr<Storage> {
     return std::make_unique<FileStorage>(owner, shared, path, size - size % kStorageAlignment);
   };
-  return create_initializing_storage(
-      threshold ? create_threaded_storage(loop, create_storage, *threshold) : create_storage(loop),
-      std::move(is_chunk_unwritten));
+  return threshold ? create_threaded_storage(loop, create_storage, *threshold)
+                   : create_storage(loop);
 }
 
 }  // namespace flowdisk

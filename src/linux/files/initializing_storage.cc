@@ -1,5 +1,6 @@
 #include "linux/files/initializing_storage.h"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
@@ -9,6 +10,8 @@
 #include <cerrno>
 #include <functional>
 #include <optional>
+
+#include "linux/file_descriptor.h"
 
 namespace flowdisk {
 namespace {
@@ -119,11 +122,12 @@ class InitializingStorage final : public Storage {
 
 }  // namespace
 
-std::vector<bool> find_unwritten_chunks(const FileDescriptor& file) {
+std::vector<bool> find_unwritten_chunks(const std::string& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat status{};
   struct statfs file_system{};
   if (fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode) ||
-      fstatfs(file.get(), &file_system) != 0 ||
+      status.st_blocks * S_BLKSIZE < status.st_size || fstatfs(file.get(), &file_system) != 0 ||
       (file_system.f_type != EXT4_SUPER_MAGIC && file_system.f_type != XFS_SUPER_MAGIC)) {
     return {};
   }

@@ -1,11 +1,11 @@
 #include "linux/files/initializing_storage.h"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <deque>
 #include <random>
 
+#include "linux/files/file_allocation.h"
 #include "linux/files/file_storage.h"
 #include "unit/linux/loop_fixture.h"
 
@@ -143,25 +143,26 @@ INSTANTIATE_TEST_SUITE_P(Seeds, InitializingStorageTest, testing::Range(0, 40));
 
 using FileInitializationTest = LoopFixture;
 
-TEST_F(FileInitializationTest, WritesTheHolesAfterASmallWrite) {
+TEST_F(FileInitializationTest, WritesTheUnwrittenBlocksAfterASmallWrite) {
   const std::string path = get_path("device");
   auto storage = open_file_storage(*loop, path, kChunkCount * kChunkBytes).value();
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (find_unwritten_chunks(file).empty()) {
+  ASSERT_TRUE(allocate_file(path));
+  if (find_unwritten_chunks(path).empty()) {
     GTEST_SKIP() << directory << " is on neither ext4 nor XFS";
   }
+  storage = create_initializing_storage(std::move(storage), find_unwritten_chunks(path));
   const Buffer data = create_data(kStorageAlignment, 1);
   EXPECT_TRUE(await_result([&](auto done) { storage->write(4 * kChunkBytes + 8192, data, done); }));
-  EXPECT_THAT(find_unwritten_chunks(file), ElementsAre(true, true, true, true, false, true));
+  EXPECT_THAT(find_unwritten_chunks(path), ElementsAre(true, true, true, true, false, true));
   EXPECT_TRUE(await_result([&](auto done) { storage->write_durably(0, data, done); }));
-  run_until([&] { return !find_unwritten_chunks(file)[1]; });
-  EXPECT_THAT(find_unwritten_chunks(file), ElementsAre(false, false, true, true, false, true));
+  run_until([&] { return !find_unwritten_chunks(path)[1]; });
+  EXPECT_THAT(find_unwritten_chunks(path), ElementsAre(false, false, true, true, false, true));
 }
 
-TEST_F(FileInitializationTest, AddsNoBlockToAFileThatExceedsItsFileSystem) {
+TEST_F(FileInitializationTest, AddsNoBlockToASparseFile) {
   const std::string path = get_path("device");
-  const uint64_t file_bytes = 2 * std::filesystem::space(directory).capacity;
-  const auto storage = open_file_storage(*loop, path, file_bytes).value();
+  auto storage = open_file_storage(*loop, path, kChunkCount * kChunkBytes).value();
+  storage = create_initializing_storage(std::move(storage), find_unwritten_chunks(path));
   const Buffer data = create_data(kStorageAlignment, 1);
   // The second write would wait for the initialization of its chunk.
   for (const uint64_t offset : {uint64_t{0}, kChunkBytes}) {

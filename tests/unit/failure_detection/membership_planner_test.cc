@@ -357,5 +357,14 @@ TEST_F(LeaveLimit, ASlowServerLeavesAsManyGroupsAsAReturnHasFreed) {
   EXPECT_THAT(commit_and_list_quarters(), ElementsAre(0, 0, 0, 0, 4, 2, 4));
 }
 
+TEST(MembershipPlanner, IgnoresIndexesOutsideTheMap) {
+  PlannerPool pool({0, 1, 2});
+  pool.break_link(0, 1).set_server(1000);
+  pool.get_report(0).add_promotions()->set_group(1000);
+  pool.get_report(0).add_reconnected_servers(1000);
+  pool.get_report(1).set_server(1000);
+  EXPECT_TRUE(pool.plan_change(true).is_empty());
+}
+
 }  // namespace
 }  // namespace flowdisk

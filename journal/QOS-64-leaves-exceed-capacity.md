@@ -53,3 +53,8 @@ One run each, on a loaded machine. The reservation is 1,200 IOPS.
 `ManyLeaves.ContinueInAnOverloadIfTheServersAreFarTooSlow` gives 4 of 12 servers about a sixth of the speed, under closed loops with 80% reserved. The other eight can deliver 1,010 IOPS to each disk, and do so in seed 1.
 Seed 2 gets about 810, and seed 3 under 10. Both seeds fail without `OverloadGuard` too. The slow servers return to all of their groups again and again.
 The inferred cause is that they miss heartbeats, so that a failure and a join replace their leave. No fix was tried, and 0.3.0 was not measured. The test's bound on the IOPS is an expected failure.
+
+## The guard can fail to hold
+
+With 0.3.0's limit of two machines or a tenth that serve no group (not part of this change), seed 2 of `ShrinkWithoutFlapping...` fails: the servers leave again, from 45 to 38 quarters, and the disks stay at 84%.
+The cause is unknown, and may occur without that limit too. Comparing the throughput with the reserved throughput at the last step, which omits the catch-up, did not help.

@@ -57,4 +57,6 @@ The inferred cause is that they miss heartbeats, so that a failure and a join re
 ## The guard can fail to hold
 
 With 0.3.0's limit of two machines or a tenth that serve no group (not part of this change), seed 2 of `ShrinkWithoutFlapping...` fails: the servers leave again, from 45 to 38 quarters, and the disks stay at 84%.
-The cause is unknown, and may occur without that limit too. Comparing the throughput with the reserved throughput at the last step, which omits the catch-up, did not help.
+A trace shows that two paused servers overshoot to three quarters, where their capacity estimate falls to about 560 and only one neighbor is still saturated. So they probably throttle the disks.
+Two others see the throughput fall by over a tenth, and leave. The first two recorded a lower throughput at their last step, so they keep their quarters. Nothing in this depends on that limit.
+Comparing with the reserved throughput at the last step did not help. The next attempt should give up one quarter when the server's own due jobs lag and its neighbors' do not.

@@ -60,3 +60,5 @@ With 0.3.0's limit of two machines or a tenth that serve no group (not part of t
 A trace shows that two paused servers overshoot to three quarters, where their capacity estimate falls to about 560 and only one neighbor is still saturated. So they probably throttle the disks.
 Two others see the throughput fall by over a tenth, and leave. The first two recorded a lower throughput at their last step, so they keep their quarters. Nothing in this depends on that limit.
 Comparing with the reserved throughput at the last step did not help. The next attempt should give up one quarter when the server's own due jobs lag and its neighbors' do not.
+
+That limit also fails `SlowThird`: with the other slow servers at a quarter of their groups, the quiet hosts meet 50% of the windows instead of 93%, and a disk stalls for 14.1 s.

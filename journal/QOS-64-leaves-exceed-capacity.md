@@ -38,6 +38,7 @@ One run each, on a loaded machine. The reservation is 1,200 IOPS.
 | `--paced` | 1,191 to 1,194 |
 | `--light-start` | 1,258 to 1,284 |
 | `--slow-servers 2` | 1,178 to 1,198 |
+| `--light-start --pause-ms 100` (before: 71% of the reservation; 0.3.0: 82%) | 1,253 to 1,258 |
 
 `ManyLeaves.ShrinkWithoutFlappingWhenTheReservedLoadRises` gets about 900 IOPS without the fix, and over 1,230 with it. `SlowThird` meets 92.8% of the windows on quiet hosts.
 

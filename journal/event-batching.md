@@ -101,6 +101,9 @@ What remains in a batching agent is flat: 42% in the kernel, 39% in our code, 10
 Not changed: the two meters of the loop's lateness fire 255 times a second on a busy host, 6% of its unbatched wake-ups, and feed the rate control.
 By count, a busy host with 136 servers sends each a watermark a second, which with the answers is 5% of its packets. It already uses one path to a server below 16 outstanding requests.
 
+[The manual](../docs/scale.md#on-one-machine) has the full scenario at e2428844. **Both goals are missed:** the busy agents take 17% less CPU time instead of half, and the fleet with devices of 15,000 units/s meets 45 to 92% of its windows instead of 99%.
+Those three runs follow their stolen time. The one missed window with devices of 7,500 units/s was not traced.
+
 ## Tried without gain
 
 Three agents of each variant ran at the same time in one pool, so that the noise is common. Three intervals of 4 s, in CPU us per request:

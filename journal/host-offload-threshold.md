@@ -32,3 +32,9 @@ The cost is in the number of hand-overs, not in the utilization from which they 
 That row has the least CPU time of its series and the highest rates of reads, although the ranges overlap. [An earlier series](agent-speed.md#tried-without-gain) measured its cost against 100 us: 4% of the 8 KiB reads.
 
 **A wrong guess:** that a single I/O thread would be the cheapest. It took the most CPU time for 8 KiB reads.
+
+## The final comparison
+
+At e2428844, with ThinLTO too, 8 KiB reads take 37.7 us (32.4-41.4), against 38.3 (36.5-39.1) for 0.2.1 and 43.0 (38.6-43.4) for 0.3.0.
+**Their rate is 15% below 0.3.0's:** 143,600 (138,300-171,000) against 169,200 (169,100-186,200). So the 4% above was a wrong estimate; no series had 100 and 400 us side by side.
+With ThinLTO and 100 us, [another series](link-time-optimization.md) had 8% more reads than without ThinLTO, at 5% more CPU time than 0.2.1. The threshold thus trades about a fifth of the saturated rate for about 7% of the CPU time, by an estimate across series.

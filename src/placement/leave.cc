@@ -155,6 +155,9 @@ bool is_within_slow_leave_limit(const pb::ClusterMap& map, ServerId server,
                                 uint32_t served_quarters, double reserved_load) {
   const std::vector<uint32_t> quarters = list_machine_quarters(
       map, [server](ServerId other) { return other == server; }, served_quarters);
+  if (std::ranges::count(quarters, 0) > compute_absent_machine_limit(quarters.size())) {
+    return false;
+  }
   // Admission leaves the capacity for these.
   if (compute_absent_share(quarters) <= compute_absent_machine_limit(quarters.size())) {
     return true;

@@ -59,7 +59,8 @@ inline bool is_copy_deferred(const pb::Group& group, const pb::Member& member) {
 /// Returns true if the pool can afford that the slow `server` serves `served_quarters` of its
 /// groups: most machines still serve all of theirs, and the shares in service can carry
 /// `reserved_load`, which is in units of one server's capacity. The shares of two machines, or a
-/// tenth, may always be out. In a pool on one machine, each server counts as a machine.
+/// tenth, may always be out, and no more machines may serve no group. In a pool on one machine,
+/// each server counts as a machine.
 bool is_within_slow_leave_limit(const pb::ClusterMap& map, ServerId server,
                                 uint32_t served_quarters, double reserved_load);
 /// Returns true if the shares that are out by choice exceed those of two machines and of a tenth.

@@ -317,7 +317,7 @@ class LeaveLimit : public testing::Test {
 };
 
 TEST_F(LeaveLimit, OneMapGrantsAllRequestsAndKeepsACompleteCopyAndASecondMachine) {
-  EXPECT_THAT(commit_and_list_quarters(), testing::Each(0));
+  EXPECT_THAT(commit_and_list_quarters(), ElementsAre(0, 0, 1, 1, 1, 1, 1));
   for (const pb::Group& group : pool.map.groups()) {
     ASSERT_EQ(group.members_size(), 2);
     EXPECT_GE(count_live_copies(pool.map, group), 1);
@@ -331,14 +331,14 @@ TEST_F(LeaveLimit, OneMapGrantsAllRequestsAndKeepsACompleteCopyAndASecondMachine
 
 TEST_F(LeaveLimit, TheRequestsOfOneMapTogetherLeaveTheCapacityForTheReservedLoad) {
   pool.reserved_load = 14.7;
-  EXPECT_THAT(commit_and_list_quarters(), ElementsAre(0, 0, 0, 0, 2, 4, 4));
+  EXPECT_THAT(commit_and_list_quarters(), ElementsAre(0, 0, 1, 1, 1, 3, 4));
   EXPECT_TRUE(pool.plan_change(true).is_empty());
 }
 
 TEST_F(LeaveLimit, ARiseOfTheLoadEndsNoLeave) {
   commit_and_list_quarters();
   pool.reserved_load = 19;
-  EXPECT_THAT(commit_and_list_quarters(), testing::Each(0));
+  EXPECT_THAT(commit_and_list_quarters(), ElementsAre(0, 0, 1, 1, 1, 1, 1));
 }
 
 TEST_F(LeaveLimit, AServerThatHasYetToReportItsSpaceEndsNoLeave) {
@@ -354,7 +354,7 @@ TEST_F(LeaveLimit, ASlowServerLeavesAsManyGroupsAsAReturnHasFreed) {
   commit_and_list_quarters();
   pool.reports.erase(4);
   pool.map = change_membership(pool.map, {.departures = {{4, ""}}});
-  EXPECT_THAT(commit_and_list_quarters(), ElementsAre(0, 0, 0, 0, 4, 2, 4));
+  EXPECT_THAT(commit_and_list_quarters(), ElementsAre(0, 0, 1, 1, 4, 3, 1));
 }
 
 TEST(MembershipPlanner, IgnoresIndexesOutsideTheMap) {

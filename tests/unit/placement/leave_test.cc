@@ -106,11 +106,11 @@ TEST_F(Leaves, ARestartCountsTheSharesOfServersOnTrialUpToAFifth) {
 
 TEST_F(Leaves, SlowServersLeaveWhileTheOthersCarryTheReservedLoadAndAreTheMajority) {
   for (const auto& [reserved_load, limit] :
-       {std::pair(0.0, 14), std::pair(18.9, 10), std::pair(24.6, 4), std::pair(30.0, 3)}) {
+       {std::pair(0.0, 14), std::pair(18.9, 13), std::pair(24.6, 5), std::pair(30.0, 4)}) {
     create_pool("abcdefghijklmnopqrstuvwxyz0123");
     ServerId server = 0;
-    for (; is_within_slow_leave_limit(map, server, 0, reserved_load); ++server) {
-      map = change_membership(map, {.departures = {{server, "slow", kTimeoutMs, 0}}});
+    for (; is_within_slow_leave_limit(map, server, 1, reserved_load); ++server) {
+      map = change_membership(map, {.departures = {{server, "slow", kTimeoutMs, 1}}});
     }
     EXPECT_EQ(server, limit) << reserved_load;
   }
@@ -119,7 +119,8 @@ TEST_F(Leaves, SlowServersLeaveWhileTheOthersCarryTheReservedLoadAndAreTheMajori
 TEST_F(Leaves, AFailedServerCarriesNoReservedLoad) {
   create_pool("abcdefghij");
   map = change_membership(map, {.departures = {{0, "slow", kTimeoutMs}, {1, "slow", kTimeoutMs}}});
-  EXPECT_TRUE(is_within_slow_leave_limit(map, 2, 0, 6.1));
+  EXPECT_FALSE(is_within_slow_leave_limit(map, 2, 0, 0));
+  EXPECT_TRUE(is_within_slow_leave_limit(map, 2, 1, 6.1));
   map = evict_servers(map, std::array{Eviction{9}});
   EXPECT_FALSE(is_within_slow_leave_limit(map, 2, 1, 6.1));
   EXPECT_TRUE(is_within_slow_leave_limit(map, 2, 2, 6.1));

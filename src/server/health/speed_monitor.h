@@ -36,6 +36,8 @@ class SpeedMonitor {
   bool has_requested_eviction() const { return relative_speed_.has_value(); }
   /// See `Slowness::relative_speed`, for the latest request for an eviction.
   double get_relative_speed() const { return relative_speed_.value_or(1); }
+  /// See `Slowness::tolerable_share`, for the same request.
+  std::optional<double> get_tolerable_share() const { return tolerable_share_; }
   /// Returns true if the pool has so many machines that it loses less by a leave than by the wait
   /// for a late server.
   bool is_leave_cheap() const;
@@ -52,7 +54,7 @@ class SpeedMonitor {
   /// For a server that is out or departs.
   bool is_slow_without_load(const pb::SpeedReport& median) const;
   /// For a server on trial.
-  bool lacks_headroom(const pb::SpeedReport& median) const;
+  bool lacks_headroom() const;
   /// Omits the servers of this machine from `peers`, unless no other remains.
   std::vector<ServerId> list_probed_peers(std::vector<ServerId> peers) const;
 
@@ -60,10 +62,12 @@ class SpeedMonitor {
   PeerMonitor& monitor_;
   SpeedMeter meter_;
   double peak_capacity_ = 0;
-  /// Exponentially weighted: of the whole probes, and of their round trips.
-  double mean_latency_seconds_ = 0;
-  double mean_network_seconds_ = 0;
+  PeerLatencyTable peer_latencies_;
+  LatencyComparison latency_;
+  /// The latest request for an eviction came with a high latency, which has not recovered since.
+  bool has_high_latency_ = false;
   std::optional<double> relative_speed_;
+  std::optional<double> tolerable_share_;
   /// These two are of the `Slowness` of the latest request for an eviction.
   bool was_device_slow_ = false;
   bool was_network_slow_ = false;

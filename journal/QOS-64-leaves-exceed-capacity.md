@@ -63,3 +63,14 @@ Two others see the throughput fall by over a tenth, and leave. The first two rec
 Comparing with the reserved throughput at the last step did not help. The next attempt should give up one quarter when the server's own due jobs lag and its neighbors' do not.
 
 That limit also fails `SlowThird`: with the other slow servers at a quarter of their groups, the quiet hosts meet 50% of the windows instead of 93%, and a disk stalls for 14.1 s.
+
+## The guard does not always act
+
+An independent test of the fix (model-labelled) ran the load of `--light-start` 11 times, on cores that were 75% busy. Two runs stayed at 820 and 979 of 1,200 IOPS, where 0.3.0 got 1,362.
+In the first, one server in full service was saturated and throttled the disks, but `should_take_groups` needs two saturated peers. The guard also corrects the grant instead of removing its cause, which is the estimate that omits early jobs.
+QOS-64 therefore stays open, as a regression.
+
+## Promise A11
+
+A11 said that up to two slow machines, or a tenth, are out at once. That is now the least that may leave, and no longer a cap, so more groups can have one complete copy.
+Commit aff83e1c keeps the cap and the old wording. It was not adopted, because it breaks P3 in `SlowThird`. The old limit on the shares, a fifth, was not tried with the new detection.

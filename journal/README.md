@@ -128,6 +128,7 @@ describes the code of its time; the [manual](../README.md#documentation) describ
 - [Porting the control plane of snapshots](snapshot-port.md)
 - [Releasing snapshots](snapshot-release.md)
 - [Speed after the new rate control](speed-after-rate-control.md)
+- [The figures that the manual had for 0.3.0](speed-of-0.3.0.md)
 - [Stalls of many writers on unequal servers](stalls-on-unequal-servers.md)
 - [The store's index and its restart time](store-index-and-restart.md)
 - [Store layout: log, copy-on-write, or both](store-layout.md)
@@ -457,6 +458,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-60: the main job misses windows on starved machines (open)](QOS-60-starved-hosts.md)
 - [QOS-62: a storm's onset can take the p99 beyond its goal (open)](QOS-62-onset-of-a-storm.md)
 - [QOS-63: a server's batches halved an unreserved writer at depth 1](QOS-63-batches-in-servers.md)
+- [QOS-64: leaves take more capacity than the reservations allow, and stay](QOS-64-leaves-exceed-capacity.md)
 
 ### SPACE: space
 

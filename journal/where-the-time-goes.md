@@ -369,3 +369,45 @@ The same pool and faults as in the previous table, on other machines. The order 
 The manager commits 40 disks in each etcd transaction, one transaction at a time, so creating and attaching 12,000 disks is 600 round trips to etcd. In the table above each took 13 to 20 ms, in every build, which gives 8 to 12 s at full size.
 On the eighth of the pool, the release's took 83 ms, while the busiest control machine lost 2.3 of its 4 cores; the two other builds took 22 and 40 ms, at 1.0 and 1.7 stolen cores. So 24 s are 40 ms for each transaction, which a slow etcd member explains.
 The record of that run was not kept, so its control machines could not be checked. Nothing was changed.
+
+## The table at 984c67e4
+
+The main job with all of its faults, on 136 servers, 100 host machines and 14 coordinators. The release ran first, and the new build two minutes later on the same machines. **Few of them were slow.**
+
+| One run each | 984c67e4 | 278259cf | Limit |
+| --- | --- | --- | --- |
+| servers; host machines that lost over a quarter of their CPU time | 5; 3 | 7; 6 | |
+| device units/s in the storm | **1,239,000** | 1,193,000 | the target is 1,200,000; the load asks for about 1,450,000 (computed) |
+| windows met: all; on hosts that lost under a quarter | **98.82; 99.65%** | 96.22; 97.86% | 100% |
+| on hosts that lost 25 to 37.5%; more | 73%; none | 92; 28% | |
+| P1 to P4; longest stall | held; 9.06 s | held; 8.90 s | |
+| reserved disks' stall: paths; coordinator; power loss | 0.9; 0.4; 1.1 s | 0.7; 0.3; 1.8 s | |
+| runs of missed windows with an event | **109 of 110** | 159 of 159 | |
+| running servers that left all of their groups | 5 times | never | |
+| *Seconds until half, 90% and the last had finished* | | | |
+| servers are up and measured | 3.3, 3.3, 4.9 | 3.4, 3.4, 4.8 | |
+| a machine's 120 disks are attached | 8.4, 8.5, 8.6 | 9.9, 10.0, 10.6 | about 2 |
+| a server's last rebuild or catch-up, from the power loss | 3.5, 5.9, 21 | 1.3, 3.5, 24 | |
+| a host has drained and read back | 4.0, 4.2, 4.4 | 4.0, 4.1, 4.6 | |
+| *Single requests, p50 and p99 in ms* | | | |
+| read; write, in the agent | 5.2, 65; 9.6, 98 | 6.1, 71; 13.6, 116 | 3; 4 |
+| mean write: in the host, the network, the server | 1.4, 8.7, 15.8 | 3.1, 10.3, 18.2 | |
+| a payment disk's client, from its schedule | 6.1, 1,120 | 7.5, 6,190 | |
+| mean write at the three slowest servers | 34 to 36 | 50 to 60 | |
+| *Cores of 8: flowdisk computes, flowdisk in the kernel, other, stolen, idle* | | | |
+| the most idle 90% of the servers | 0.42, 0.33, 1.90, 0.30, 5.01 | 0.42, 0.33, 2.05, 0.41, 4.76 | |
+| the other servers | 0.36, 0.26, 1.65, 1.92, 3.81 | 0.35, 0.27, 1.65, 2.44, 3.28 | |
+| the most idle 90% of the host machines | 0.55, 0.50, 1.48, 0.41, 4.55 | 0.55, 0.51, 1.43, 0.53, 4.46 | |
+| the servers' drives are busy | 67% | 83% | |
+
+The goal of 99% on quiet hosts was met, but this pair does not attribute it: the release had more stolen time. Four of the five disks with the worst windows were on one host machine.
+The new build's run allowed 14 s instead of 25 for the read-back before it listed the events. Its miss without an event ended at 11 s, so that is not the cause.
+
+A first run of the new build gave no result. The programs had not reached six machines, and a new pool waits for every server. The wait for its start time had no timeout, which cost the third run.
+
+**What stands in the way:**
+
+- **A third of slow servers was not available,** so only the [simulator](slow-third.md) shows that case: 90 to 96% of the windows on quiet hosts, against 56 to 90% before and the oracle's 100%.
+  What remains there is hot blocks in groups whose two members are both slow, and the time until a leave.
+- **The work per request did not fall on these machines.** A [server](server-cpu-at-fleet-rates.md) and an [agent](event-batching.md) spend about half of it on waking threads and on packets. Batches remove that only at the price of milliseconds.
+- **A starved host misses whatever the servers do.**

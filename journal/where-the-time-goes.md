@@ -377,7 +377,7 @@ The main job with all of its faults, on 136 servers, 100 host machines and 14 co
 | One run each | 984c67e4 | 278259cf | Limit |
 | --- | --- | --- | --- |
 | servers; host machines that lost over a quarter of their CPU time | 5; 3 | 7; 6 | |
-| device units/s in the storm | **1,239,000** | 1,193,000 | the target is 1,200,000; the load asks for about 1,450,000 (computed) |
+| device units/s in the storm | **1,239,000** | 1,193,000 | the target: 1,200,000 |
 | windows met: all; on hosts that lost under a quarter | **98.82; 99.65%** | 96.22; 97.86% | 100% |
 | on hosts that lost 25 to 37.5%; more | 73%; none | 92; 28% | |
 | P1 to P4; longest stall | held; 9.06 s | held; 8.90 s | |

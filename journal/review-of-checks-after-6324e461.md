@@ -37,3 +37,8 @@ It accepts one `host_stalled` event for each disk of the slow host. A third of t
 | `SpeedComparison.ASaturatedLoopsDeviceHasAtLeast*` | Its peers have proved 40,000 units/s instead of 20,000. The old input asserted [the rule that evicted a busy machine](latency-at-equal-load.md) for its device, and is now harmless. Both assertions still depend on the tested maximum, and a new test pins the added condition from both sides. |
 | `UndoneCommand.PurgeOfAnOriginLeavesASnapshotFrom*` | The old list of snapshots asserted RESTORE-64. It now requires both snapshots and their contents. |
 | `scenarios/slow-third.toml` | The same load and faults. Its servers now count as machines, so the rules of large pools apply, and earlier figures are not comparable. |
+
+## The damage in `test_server_with_a_damaged_log_changes_nothing_until_it_is_wiped`
+
+The test failed in one of two runs of the e2e stage, because the server started normally. It zeroes the first commit, and recovery repairs that from its mirror if no later small commit has replaced it.
+In 24 trials of each build, 3 stores opened, also with 0.3.0, and each of those had that commit's header in the mirror area. The test now zeroes that area too, with the same assertions.

@@ -10,6 +10,9 @@ from stored_pool import StoredPool
 from verified_workload import verify_contents, write_random_contents
 
 SMALL_CLUSTER = {"servers": 3, "server_size": "64M", "server_iops": 0, "managers": 1, "etcd": 1}
+# For segments of under 4 MiB; see docs/store-format.md.
+MIRROR_AREA_OFFSET = 128 << 10
+MIRROR_AREA_BYTES = 128 << 10
 
 
 def get_device_path(cluster, server):
@@ -73,6 +76,9 @@ def test_server_with_a_damaged_log_changes_nothing_until_it_is_wiped(start_clust
         (next_commit_offset,) = struct.unpack_from("<Q", device.read(48), 32)
         device.seek(first_commit_offset)
         device.write(bytes(next_commit_offset - first_commit_offset))
+        # Recovery would repair the commit from its mirror, unless a later one has replaced that.
+        device.seek(MIRROR_AREA_OFFSET)
+        device.write(bytes(MIRROR_AREA_BYTES))
     digest = compute_digest(get_device_path(cluster, "server-0"))
     with cluster.expect_log_message("server-0", "the store is damaged"):
         cluster.control("start", "server-0")

@@ -460,6 +460,7 @@ The [known issues](../docs/known-issues.md) list those that are open.
 - [QOS-63: a server's batches halved an unreserved writer at depth 1](QOS-63-batches-in-servers.md)
 - [QOS-64: leaves take more capacity than the reservations allow, and stay](QOS-64-leaves-exceed-capacity.md)
 - [QOS-65: four far too slow servers stall a loaded pool (open)](QOS-65-far-too-slow-servers.md)
+- [QOS-66: the new leaves meet fewer windows in `slow-third.toml` (open)](QOS-66-slow-third-on-processes.md)
 
 ### SPACE: space
 

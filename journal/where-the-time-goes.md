@@ -408,6 +408,6 @@ A first run of the new build gave no result. The programs had not reached six ma
 **What stands in the way:**
 
 - **A third of slow servers was not available,** so only the [simulator](slow-third.md) shows that case: 90 to 96% of the windows on quiet hosts, against 56 to 90% before and the oracle's 100%.
-  What remains there is hot blocks in groups whose two members are both slow, and the time until a leave.
+  What remains there is hot blocks in groups whose two members are both slow, and the time until a leave. On processes, the same case got [worse than with the release](QOS-66-slow-third-on-processes.md).
 - **The work per request did not fall on these machines.** A [server](server-cpu-at-fleet-rates.md) and an [agent](event-batching.md) spend about half of it on waking threads and on packets. Batches remove that only at the price of milliseconds.
 - **A starved host misses whatever the servers do.**
